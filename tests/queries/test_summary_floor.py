@@ -1,23 +1,23 @@
-"""The floor on the real count, marginal and moment answers, within an epoch and averaged over all epochs."""
+"""The floor on the real summaries of one export, and averaged over all epochs."""
 
 import numpy as np
 import pytest
-from experiments.epochs.count_units import limit_tied_features
 
-from experiments.epochs.prices import BudgetOptions, build_price_table
-from fedcausal.ingest.table import MemoryTable
+from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
-from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.privacy.prices import BudgetOptions, build_price_table
+from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.epochs import Price
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
-from fedcausal.protocol.roster import Cohort, NoisePlan
-from fedcausal.queries import features
-from fedcausal.queries.executor import compute_answers
+from fedcausal.protocol.epochs import SUMMARY_ROUNDS, Price
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.queries.features import FEATURE_UNIT, build_feature_maps
+from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.moment.copies import count_copies
+from tests.queries.replay import answer_summaries, compare_stages
 
-ROUND_NAMES = {CountQuery(): "count", MarginalQuery(): "marginals", MomentQuery(): "moments"}
 # Of the other stages, an answer holds only a norm bound, a gate's decision or quantiles, and not the sums.
 RELEASED_STAGES = ("records", "levels", "gram")
+SUMMARY_SHARE = sum(ROUND_SHARES[name].floor_share for name in SUMMARY_ROUNDS)
 
 
 def generate_records(variable_count, row_count=300_000):
@@ -26,33 +26,19 @@ def generate_records(variable_count, row_count=300_000):
 
 
 def measure_information(records, changed_records, price, min_record_count):
-    """Return the Fisher information about the change, in floors. Both runs see the same noisy outputs."""
+    """Return the Fisher information about the change, in floors."""
     names = [f"x{index:02d}" for index in range(records.shape[1])]
     definition = ("binary", ("0", "1")) if records.dtype == np.uint8 else ("continuous",)
-    dictionary = build_dictionary(Variable(name, *definition) for name in names)
-    stages, informations = {}, []
-
-    class ReplayingMechanism(DiscreteGaussianMechanism):
-        def add_noise(self, label, exact_sums, **options):
-            options |= {"count_unit": 0} if label == "records" else {}
-            first_sums, output = stages.setdefault(
-                label, (exact_sums, super().add_noise(label, exact_sums, **options))
-            )
-            if any(stage in label for stage in RELEASED_STAGES):
-                informations.append(np.sum(((exact_sums - first_sums) / output[1]) ** 2))
-            return output
-
-    def create_mechanism(query):
-        round_price = get_round_price(price, ROUND_NAMES[query], min_record_count)
-        return ReplayingMechanism(bytes(32), round_price, min_record_count)
-
-    for values in (records, changed_records):
-        table, cohort = (
-            MemoryTable(dict(zip(names, values.T, strict=True))),
-            Cohort("", tuple(names), NoisePlan()),
-        )
-        compute_answers(table, dictionary, cohort, list(ROUND_NAMES), None, create_mechanism)
-    return sum(informations) * min_record_count**2
+    changes = compare_stages(
+        *(MemoryTable(dict(zip(names, values.T, strict=True))) for values in (records, changed_records)),
+        build_dictionary(Variable(name, *definition) for name in names),
+        NoisePlan(price.rho, min_record_count, price.floor_share),
+    )
+    return min_record_count**2 * sum(
+        np.square(change.difference / change.deviation).sum()
+        for (_, label), change in changes.items()
+        if label.startswith(RELEASED_STAGES)
+    )
 
 
 @pytest.mark.parametrize("variable_count", [2, 40])
@@ -81,17 +67,28 @@ def test_summaries_stay_within_their_share_of_the_floor(variable_count, price, m
     with_cell[:2, 1] = 1, 0
     with_level = records.copy()
     with_level[np.flatnonzero(records[:, 0] == 0)[:2000], 0] = 1
-    # These rounds have 49.5% of the export's floor. A total has three more floors in the histograms.
-    assert 0 < measure_share(with_cell, 1) <= 0.495
-    assert 0 < measure_share(with_level, 2000) <= 0.495
-    assert 0 < measure_share(np.vstack([records, records]), len(records)) <= 3.495
+    # A total has three more floors in the histograms.
+    assert 0 < measure_share(with_cell, 1) <= SUMMARY_SHARE
+    assert 0 < measure_share(with_level, 2000) <= SUMMARY_SHARE
+    assert 0 < measure_share(np.vstack([records, records]), len(records)) <= 3 + SUMMARY_SHARE
+
+
+def test_level_keeps_the_floor_beside_many_incomplete_variables():
+    """A mask is not centered, so each one's products repeat the count of every other variable's level."""
+    records = generate_records(30, 100_000)
+    records[:, 1:][np.random.default_rng(4).random((100_000, 29)) < 0.45] = MISSING_CODE
+    with_level, price = records.copy(), Price(20, 0.275)
+    with_level[np.flatnonzero(records[:, 0] == 0)[:2000], 0] = 1
+    assert (
+        0 < measure_information(records, with_level, price, 10) / 2000**2 / price.floor_share <= SUMMARY_SHARE
+    )
 
 
 @pytest.mark.parametrize("min_record_count", [10, 50])
 @pytest.mark.parametrize(
     "shares", [{2: 0.34, 3: 0.33, 1: 0.33}, {1: 0.7, 2: 0.3}, {1: 0.97, 2: 0.03}, {0: 0.95, 5: 0.05}], ids=str
 )
-def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_record_count, monkeypatch):
+def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_record_count):
     generator, price = np.random.default_rng(2), Price(0.125, 0.625)
     records = generator.choice(np.float32(list(shares)), (300_000, 8), p=list(shares.values()))
     common, other, *_ = shares
@@ -100,15 +97,38 @@ def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_
     with_cell = records.copy()
     with_cell[:2, 1] = other, common
     limit = get_round_price(price, "moments", min_record_count).floor_share
-    # The unchanged features exceed the limit. At a `min_record_count` of 10, rho's noise can hide that.
-    assert measure_information(records, with_cell, price, 50) > limit
-    build_map = features.build_continuous_map
-
-    def build_limited_map(marginal, *arguments):
-        return limit_tied_features(build_map(marginal, *arguments), marginal, max_jump=3.0)
-
-    monkeypatch.setattr(features, "build_continuous_map", build_limited_map)
     assert 0 < measure_information(records, with_cell, price, min_record_count) <= limit
+
+
+@pytest.mark.parametrize(("x_count", "y_count", "share"), [(8, 1, 0.03), (3, 3, 0.03), (20, 2, 0.4)])
+def test_copies_of_a_variable_give_a_cell_no_more_precision_and_keep_their_noise(x_count, y_count, share):
+    """Each copy of x and each of y gives the count of x = y = 1. The other variables are no copies."""
+    x, y, *others = (np.random.default_rng(3).random((8, 200_000)) < share).astype(np.uint8)
+    columns = {f"x{index:02}": x for index in range(x_count)} | {f"y{index}": y for index in range(y_count)}
+    columns |= {f"z{index}": values for index, values in enumerate(others)}
+    dictionary = build_dictionary(Variable(name, "binary", ("0", "1")) for name in columns)
+    answers = answer_summaries(MemoryTable(columns), dictionary)
+    answer, marginals = answers["moments"], decode_marginals(dictionary.variables, answers["marginals"])
+    expected_counts = {name: x_count if name < "y" else y_count for name in columns if name < "z"}
+    assert count_copies(dictionary.names, answer, set(columns)) == {
+        name: count for name, count in expected_counts.items() if count > 1
+    }
+    assert (answer["feature_scales"][-len(others) :] == 1).all()
+    tables = np.array(
+        [item.table[0, :2] / FEATURE_UNIT for item in build_feature_maps(marginals, answers["marginals"])]
+    )
+    tables *= answer["feature_scales"][:, None]
+    squared_jumps, deviation = np.square(tables[:, 1] - tables[:, 0]), answer["noise_deviation"][0]
+    information = (
+        squared_jumps[:x_count].sum() * squared_jumps[x_count : x_count + y_count].sum() / deviation**2
+    )
+    assert information <= 1.0001 * get_round_price(NoisePlan().price, "moments", 10).floor_share / 10**2
+    features = np.array([np.ones(len(x)), *map(np.take, tables, columns.values())])
+    rows, entry_columns = np.tril_indices(len(features), -1)
+    errors = (
+        answer["gram"][rows * (rows + 1) // 2 + entry_columns] - (features @ features.T)[rows, entry_columns]
+    )
+    assert errors.std() == pytest.approx(deviation, rel=0.2)
 
 
 @pytest.mark.parametrize("record_count", [100_000, 1_000_000])
@@ -117,7 +137,7 @@ def test_average_of_a_lifetime_of_releases_is_as_noisy_as_that_of_five_snapshots
     table = build_price_table(BudgetOptions(), {}, record_count, 0, 0)
     export_count = round(table.limits["graph"] / table.export_rho)
     exports = [table.export_rho] * export_count + [table.limits["studies"] / 2] * 2
-    prices = [*map(table.get_export_price, exports), *[table.fit_allowance] * table.period_count]
+    prices = [*map(table.get_export_price, exports), *[table.fit_allowance] * table.options.year_count]
     noises, scales = zip(
         *(
             DiscreteGaussianMechanism(bytes([index] * 32), price, 10).add_noise(

@@ -7,12 +7,14 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.family_queries import Curve, Family, Levels, build_family_query
+from fedcausal.protocol.queries import MomentQuery
 from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
-from tests.site.test_open_privacy_limits import PrivacyLimitError, mark_open_limit
+from tests.queries.replay import measure_moment_information
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import SCREENING_QUERIES, SECRET, Site
 
@@ -93,6 +95,9 @@ def measure_information(coordinator, dictionary, cohort, queries, table, changed
         def add_noise(label, exact_sums, **options):
             output = DiscreteGaussianMechanism.add_noise(mechanism, label, exact_sums, **options)
             first_sums, output = stages.setdefault((query, label), (exact_sums.copy(), output))
+            if label == "gram":
+                # The rows of copies are scaled after this stage, so the moments are measured as released.
+                return output[0] + (exact_sums - first_sums), output[1]
             if not any(stage in label for stage in UNRELEASED_STAGES):
                 informations.append(np.sum(((exact_sums - first_sums) / output[1]) ** 2))
             return output[0].copy(), output[1]
@@ -102,7 +107,10 @@ def measure_information(coordinator, dictionary, cohort, queries, table, changed
 
     bodies = CohortAnswerer(table, dictionary, cohort, create_mechanism).compute_bodies(queries, {})
     assert all(coordinator.released_bodies[cohort.cohort_id, query] == {bodies[query]} for query in queries)
-    CohortAnswerer(changed_table, dictionary, cohort, create_mechanism).compute_bodies(queries, {})
+    changed = CohortAnswerer(changed_table, dictionary, cohort, create_mechanism).compute_bodies(queries, {})
+    informations.append(
+        measure_moment_information(*(decode_arrays(item[MomentQuery()]) for item in (bodies, changed)))
+    )
     return sum(informations) / CHANGE_COUNT**2
 
 
@@ -147,7 +155,5 @@ def test_rounds_fits_and_a_correction_together_keep_the_floor(site, coordinator,
     assert min_record_count <= deviation < 10 * min_record_count
 
 
-@mark_open_limit("the moments' floor takes the pairs of variables as different cells")
 def test_copies_of_a_variable_do_not_evade_the_floor(site, coordinator):
-    if (deviation := measure_epoch_deviation(site, coordinator, ("binary", "binary"), copy_count=8)) < 10:
-        raise PrivacyLimitError(f"the cell x = y = 1 has a deviation of {deviation:.1f}")
+    assert measure_epoch_deviation(site, coordinator, ("binary", "binary"), copy_count=8) >= 10

@@ -73,6 +73,9 @@ class FeatureMap:
     count_unit: int = 0
     # The expected standard deviation of the first feature, in `FEATURE_UNIT`s.
     deviation: float = 1.0
+    # With a mask: the share of the rarer of observed and missing values, which is the mean of the summed
+    # mask.
+    mask_share: float = 0.0
 
 
 def build_feature_maps(
@@ -338,7 +341,10 @@ def _add_mask(feature_map: FeatureMap, marginal: Marginal) -> FeatureMap:
     mask_kind = MISSING_MASK if 0 < marginal.missing_count < marginal.observed_count else OBSERVED_MASK
     mask = (is_missing == (mask_kind == MISSING_MASK)).astype(np.int16) * np.int16(FEATURE_UNIT)
     table = np.vstack([feature_map.table, mask])
-    return replace(feature_map, table=table, mask_kind=mask_kind)
+    share = min(marginal.missing_count, marginal.observed_count) / (
+        marginal.missing_count + marginal.observed_count
+    )
+    return replace(feature_map, table=table, mask_kind=mask_kind, mask_share=share)
 
 
 def _compute_powers(values: NDArray[np.float64], count: int) -> NDArray[np.float64]:

@@ -62,7 +62,8 @@ class _Estimator:
 
     def add_levels(self, counts: NDArray[np.int64]) -> None:
         exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
-        noisy, self.deviation = self._add_noise("levels", exact, 1.0, self._count_unit)
+        # A record that changes its level moves two released counts.
+        noisy, self.deviation = self._add_noise("levels", exact, 1.0, math.sqrt(2) * self._count_unit)
         self.exact_counts, self.noisy_counts = exact, noisy
         missing_count = _denoise_count(noisy[-1], self.deviation)
         self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))

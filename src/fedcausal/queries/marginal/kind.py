@@ -70,7 +70,7 @@ class MarginalKind(SummaryKind[MarginalQuery]):
             marginals |= {item.variable.name: item for item in outcomes}
         count_noise = max(
             1 / math.sqrt(2 * mechanism.rho * rho_share),
-            plan.min_record_count / math.sqrt(mechanism.floor_share),
+            plan.min_record_count * math.sqrt(2 / mechanism.floor_share),
         )
         moment_price = get_round_price(plan.price, "moments", plan.min_record_count)
         scales = NoiseScales(

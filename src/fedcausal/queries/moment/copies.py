@@ -31,7 +31,7 @@ _NOISE_UNIT = 1 << 20
 
 
 def find_copies(gram: Floats, deviation: float, feature_maps: Sequence[FeatureMap]) -> Flags:
-    """Return a symmetric matrix over `feature_maps`. Only variables with levels or ties have cells to repeat."""
+    """Return a symmetric matrix over `feature_maps`. Only variables with levels or ties have cells."""
     is_copy = np.zeros((len(feature_maps), len(feature_maps)), np.bool_)
     owners = _list_owners(feature_maps)
     has_cells = np.array([item.count_unit > 0 for item in feature_maps] + [False])
@@ -57,7 +57,7 @@ def scale_copies(
     is_copy: Flags,
     mechanism: Mechanism,
 ) -> Floats:
-    """Scale `gram` in place, so that each variable and its copies together have the jump that the noise hides.
+    """Scale `gram` in place, so that a variable and its copies together have a jump that the noise hides.
 
     `deviations` has the noise of each entry, which stays the same. Return each variable's factor.
     """
@@ -99,7 +99,7 @@ def count_copies(
     is_pair = np.unpackbits(moment_answer["copy_pairs"], count=len(first)).astype(np.bool_)
     is_pair &= is_used[first] & is_used[second]
     counts = np.bincount(np.append(first[is_pair], second[is_pair]))
-    return {variable_names[index]: 1 + int(counts[index]) for index in np.flatnonzero(counts)}
+    return {variable_names[index]: 1 + int(counts[index]) for index in np.flatnonzero(counts).tolist()}
 
 
 def _list_owners(feature_maps: Sequence[FeatureMap]) -> NDArray[np.intp]:

@@ -150,6 +150,17 @@ def _list_weights(feature_count: int) -> NDArray[np.int64]:
     return weights
 
 
-def _get_count_unit(feature_maps: Sequence[FeatureMap]) -> int:
-    """Return the most that one record adds to a count that follows from the weighted sums."""
-    return _OFF_DIAGONAL_WEIGHT * max(FEATURE_UNIT**2, *(item.count_unit for item in feature_maps))
+def _get_count_unit(feature_maps: Sequence[FeatureMap]) -> float:
+    """Return the most that the weighted sums move if the count of a cell rises by 1.
+
+    The cell of two variables moves their products. That of one variable moves its squares, and its products
+    with the features that are not centered: the intercept and the masks.
+    """
+    squared_jump = max(FEATURE_UNIT**2, *(item.count_unit for item in feature_maps))
+    squared_means = FEATURE_UNIT**2 * (
+        1 + math.fsum(item.mask_share * item.mask_share for item in feature_maps)
+    )
+    squared_level_unit = squared_jump * (
+        _OFF_DIAGONAL_WEIGHT**2 * squared_means + _DIAGONAL_WEIGHT**2 * squared_jump
+    )
+    return max(_OFF_DIAGONAL_WEIGHT * squared_jump, math.sqrt(squared_level_unit))

@@ -9,9 +9,9 @@ the noisy sums.
 
 Floor. Let J be the largest jump of a feature between levels, together with its copies, and at least the
 count's 1. Owners have no tied value, so the contrast for a bin and a level moves a record across the edge of
-a bin. That changes two adjacent sums by J with opposite signs, and the released frequencies hold under J**2
-of that vector. The contrast for a level alone spreads J over each owner's bins, which is within J**2 unless a
-bin has over 1 / MAX_OWNER_COUNT of the records. So the count unit is J.
+a bin. That changes two adjacent sums by J with opposite signs, and the released frequencies of that vector
+have a norm under 1.06 J. The contrast for a level alone spreads J over each owner's bins, which has a norm
+under J unless a bin has over 1 / MAX_OWNER_COUNT of the records.
 
 Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
 them.
@@ -45,6 +45,7 @@ from fedcausal.queries.summed_features import SummedFeatures
 Integers = NDArray[np.int64]
 
 _GATE_RHO_SHARE = 0.08
+_COUNT_UNIT_PER_JUMP = 1.06
 _SUM_RHO_SHARE = 1 - _GATE_RHO_SHARE
 # The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
 _MAX_WIDTH_RATIO = 1.7
@@ -85,7 +86,7 @@ def compute_profile_answer(
             exact_sums,
             l2_sensitivity=math.sqrt(len(owners) * squared_bound) * (1 + 1e-9),
             rho_share=_SUM_RHO_SHARE,
-            count_unit=jump,
+            count_unit=_COUNT_UNIT_PER_JUMP * jump,
         )
         is_released = apply_group_gate("pair", pair_counts.ravel(), mechanism, _GATE_RHO_SHARE)
         is_released = is_released.reshape(pair_counts.shape)
