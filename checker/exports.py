@@ -14,12 +14,8 @@ from checker.plan import RunDirectory
 from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import MemoryTable, load_table
-from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
-from fedcausal.protocol.roster import NoisePlan
-from fedcausal.simulation.local_study import derive_site_secret
-from fedcausal.site.lifecycle.frozen_cohorts import compute_addition_digest
 
 # By variable name, in ascending order. A level is its index, and a missing value is NaN.
 Columns = dict[str, NDArray[np.float32]]
@@ -30,9 +26,9 @@ class Exports:
         self,
         directory: RunDirectory,
         earlier_cohorts: Mapping[str, str] = {},
-        pools: Mapping[str, Sequence[str]] = {},
+        manifests: Mapping[tuple[str, str], Sequence[str]] = {},
     ) -> None:
-        """Both mappings are as in `Observations`. P6 shows that a pool has the members that it states."""
+        """Both mappings are as in `Observations`."""
         self.dictionary = read_dictionary(directory.dictionary_path)
         plan = directory.read_plan()
         paths = [(site, directory.get_export_path(site)) for site in plan.lifetime_rhos]
@@ -46,18 +42,15 @@ class Exports:
             )
         }
         paths += [(site, path) for path, site in self._addition_paths.items()]
+        known_paths = {
+            (site, compute_content_digest(open_source(path, self.dictionary))): path for site, path in paths
+        }
         # By cohort id, the exports whose records it has.
-        self.paths: dict[str, tuple[Path, ...]] = {
-            self._compute_cohort_id(plan.seed, site, path): (path,) for site, path in paths
+        self.paths = {
+            cohort_id: tuple(known_paths[site, digest] for digest in digests)
+            for (site, cohort_id), digests in manifests.items()
         }
-        for first_id, (site, first_path) in zip(list(self.paths), paths, strict=True):
-            for path, addition_site in self._addition_paths.items():
-                if site == addition_site and first_path not in self._addition_paths:
-                    self.paths[self._compute_cohort_id(plan.seed, site, path, first_id)] = (path,)
         self.paths |= {key: (directory.get_export_path(site),) for key, site in earlier_cohorts.items()}
-        self.paths |= {
-            key: tuple(self.paths[member][0] for member in members) for key, members in pools.items()
-        }
         self.read_columns = cache(self._read_columns)
         self.count_complete_records = cache(self._count_complete_records)
 
@@ -74,14 +67,6 @@ class Exports:
         if not columns.keys() >= set(names):
             return 0
         return int(np.count_nonzero(~np.isnan([columns[name] for name in names]).any(axis=0)))
-
-    def _compute_cohort_id(self, seed: int, site: str, path: Path, first_id: str | None = None) -> str:
-        """With `first_id`, return the id as an addition to that cohort. Earlier releases did not use it."""
-        table = open_source(path, self.dictionary)
-        keys, digest = SiteKeys(derive_site_secret(seed, site)), compute_content_digest(table)
-        if first_id:
-            digest = compute_addition_digest(first_id, digest, 0)
-        return keys.describe_cohort(digest, self.dictionary, table.variable_names, NoisePlan()).cohort_id
 
     def _read_columns(self, *paths: Path) -> Columns:
         table, columns = pa.concat_tables(map(pq.read_table, paths)), {}

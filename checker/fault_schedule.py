@@ -14,11 +14,8 @@ from checker import operations
 from checker.history import Condition, Fault, Report
 from checker.plan import CLONE_SUFFIX
 from checker.supervisor import Supervisor
-from fedcausal.ingest.sources.source import open_source
-from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.site.lifecycle import enrolment
-from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.storage.directory import SiteDirectory
 
 SITE_TIMEOUT = 5.0
@@ -90,11 +87,8 @@ class FaultSchedule:
             operations.add_cohorts(self._directory, self._recorder, site, paths[:_NIGHTS_PER_ADDITION])
 
     def take_snapshot(self, path: Path) -> None:
-        site, directory = self._plan.refreshing_site, self._directory
-        if site not in self._recoveries:
-            self._recorder.record_event(Fault(time.time(), "new_snapshot", site, detail=path.name))
-            dictionary = read_dictionary(directory.dictionary_path)
-            take_snapshot(directory.get_site_directory(site), open_source(path, dictionary), dictionary)
+        if (site := self._plan.refreshing_site) not in self._recoveries:
+            operations.refresh_export(self._directory, self._recorder, site, path)
 
     def _fault_leader(self) -> None:
         self._fault_replica(self._supervisor.find_leader())
@@ -240,8 +234,9 @@ class FaultSchedule:
         """A wiped site is ready once it has its approval and its cohorts again."""
         directory = SiteDirectory(self._directory.get_site_directory(site))
         is_enrolled = self._supervisor.is_running(site) and directory.config_path.exists()
-        is_approved = is_enrolled and directory.read_config().approval is not None
-        return is_approved and not directory.list_missing_cohorts(directory.read_snapshot())
+        if not is_enrolled or (config := directory.read_config()).approval is None:
+            return False
+        return not any(directory.list_missing_cohorts(item.cohorts) for item in config.list_snapshots())
 
     def _advance_replacement(self) -> None:
         """Once in a run, delete a replica for good and replace it through the log, while faults go on."""

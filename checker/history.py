@@ -124,6 +124,8 @@ class Report(_Event, frozen=True):
         "forced_removal",
         # The export whose file name is `content` was added to the site `node`.
         "addition",
+        # The site `node` may release these cohorts. `content` maps each id to its files' content digests.
+        "manifest",
         # A site's directory was copied for the clone `node`.
         "directory_copy",
         # The coordinator has the decisions of the steward of `node`, which `content` gives as JSON.

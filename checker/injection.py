@@ -119,14 +119,6 @@ def shorten_retention() -> None:
     maintenance.EXPIRY_INTERVAL = maintenance.EXPIRY_DELAY = 1.5
 
 
-def shorten_merges() -> None:
-    """Make a growing site merge its cohorts within the nights of one run."""
-    from fedcausal.site.publication.release_schedule import POLICY
-
-    # Functions hold this frozen instance as a default value.
-    object.__setattr__(POLICY, "merge_age", 24)
-
-
 def shorten_uploads() -> None:
     """Make a site upload the answers of a small study in chunks, as it does those of a large one."""
     from fedcausal.site.service import coordinator_link, uploader

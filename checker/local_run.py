@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from checker import archiving
 from checker.analyst import Analyst
+from checker.calendar import DATE_FILE_VARIABLE, write_date
 from checker.fault_schedule import SITE_TIMEOUT, FaultSchedule
 from checker.history import Recorder
 from checker.impairments import Impairments
@@ -69,7 +70,7 @@ _IMPAIRED_PROFILES = (
     "minority_override",
     "rollbacks",
 )
-# Two releases of a pool, and some additions that still wait.
+# Each is too small to be sealed alone.
 _NIGHT_COUNT = 34
 
 # 6,000 times the expected 2% an hour. At 100 times, most runs would end before any site failed.
@@ -108,6 +109,9 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         has_nights = is_combined or options.profile in ("nightly", "lost_additions")
         size = replace(options.size, night_count=_NIGHT_COUNT * has_nights)
         plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
+        # The stewards' commands run in this process.
+        write_date(date_path := directory.get_date_path("stewards"))
+        stack.enter_context(mock.patch.dict(os.environ, {DATE_FILE_VARIABLE: str(date_path)}))
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
         for name in [*plan.replica_urls, *plan.lifetime_rhos]:

@@ -14,6 +14,7 @@ from time import time as get_true_time
 import httpx
 
 from checker import injection
+from checker.calendar import install_calendar
 from checker.history import Fault, Heartbeat, Recorder
 from checker.link_relay import install_link_relays
 from checker.plan import CLONE_SUFFIX, RunDirectory, RunPlan
@@ -36,6 +37,8 @@ def main() -> None:
         os.execv(command[0], command + [text for text in sys.argv[1:] if text != "--earlier-release"])
     if plan.has_impairments:
         _install_impairments(directory, plan, arguments.name)
+    else:
+        install_calendar(directory.get_date_path(arguments.name))
     recorder = Recorder(arguments.history or directory.history_directory, arguments.name, is_relayed=True)
     if arguments.name in plan.all_replica_urls:
         _serve_replica(directory, arguments.name, recorder, arguments.bind_host)
@@ -46,6 +49,7 @@ def main() -> None:
 def _install_impairments(directory: RunDirectory, plan: RunPlan, name: str) -> None:
     monitor = injection.ImpairmentMonitor(directory.impairments_path, name)
     injection.install_clock_offset(monitor)
+    install_calendar(directory.get_date_path(name), lambda: monitor.get_impairment().clock_offset)
     install_link_relays(monitor, plan.replica_endpoints)
     if name in plan.all_replica_urls:
         injection.install_disk_delays(monitor, directory.get_replica_directory(name))
@@ -54,8 +58,6 @@ def _install_impairments(directory: RunDirectory, plan: RunPlan, name: str) -> N
             injection.shorten_retention()
     else:
         injection.install_disk_delays(monitor, directory.get_site_directory(name))
-        if plan.has_short_retention:
-            injection.shorten_merges()
         if plan.seed % 3:
             injection.shorten_uploads()
 
@@ -101,6 +103,11 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
     # The checkpoint outlasts a wipe, after which a site without one would charge nothing.
     checkpoint_path = directory.get_checkpoint_path(site)
     enrol_site(path, directory.read_credential(site), derive_site_secret(plan.seed, site), checkpoint_path)
+    if sys.executable != plan.earlier_python:
+        from checker import site_setup
+
+        site_setup.record_manifests(recorder, site)
+        site_setup.approve_first_export(directory, name, site)
     options = ["--dictionary", directory.dictionary_path, "--lifetime-rho", plan.lifetime_rhos[site]]
     _run_module("fedcausal.site.launch", path, directory.get_export_path(site), *options)
 

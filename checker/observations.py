@@ -225,10 +225,14 @@ class Observations:
         }
 
     @cached_property
-    def pools(self) -> dict[str, tuple[str, ...]]:
-        """The frozen cohorts in each pool that a site has tried to charge."""
-        entries = (entry for _, entry in self.ledger_entries)
-        return {entry.charges[0].cohort_id: entry.member_ids for entry in entries if entry.member_ids}
+    def manifests(self) -> dict[tuple[str, str], list[str]]:
+        """The content digests of the files in each cohort, by site and cohort id."""
+        return {
+            (report.node, cohort_id): digests
+            for report in self.history.reports
+            if report.kind == "manifest"
+            for cohort_id, digests in self.decode_json(report.content).items()
+        }
 
     def list_valid_offers(self, search_id: str, site: str) -> list[messages.Offer]:
         """Return those of the site's offers that no later one had replaced before the submission."""

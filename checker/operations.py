@@ -5,7 +5,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -20,7 +20,9 @@ from fedcausal.coordinator.setup import read_authority
 from fedcausal.coordinator.state.machine import decode_state
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.dictionary_file import read_dictionary
-from fedcausal.site.lifecycle.snapshots import add_cohort
+from fedcausal.protocol.errors import InputError
+from fedcausal.site.lifecycle.calendar_updates import replace_export
+from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.transport.connection import Connection, read_credential
 from fedcausal.transport.credentials import sign_as_authority
 
@@ -105,6 +107,15 @@ def add_cohorts(directory: RunDirectory, recorder: Recorder, site: str, paths: S
         start = time.time()
         add_cohort(directory.get_site_directory(site), open_source(path, dictionary), is_known_disjoint=True)
         recorder.record_event(Report("addition", site, start, time.time(), path.name))
+
+
+def refresh_export(directory: RunDirectory, recorder: Recorder, site: str, path: Path) -> None:
+    """Freeze a correction, and pay for it. It waits for the next period if the budget has no room."""
+    recorder.record_event(Fault(time.time(), "new_snapshot", site, detail=path.name))
+    dictionary = read_dictionary(directory.dictionary_path)
+    take_snapshot(directory.get_site_directory(site), open_source(path, dictionary), dictionary)
+    with suppress(InputError):
+        replace_export(directory.get_site_directory(site))
 
 
 def create_spare_replica(directory: RunDirectory) -> None:

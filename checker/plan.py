@@ -1,6 +1,7 @@
 """The directory of one run: its study, its cluster and the plan that every process reads."""
 
 from dataclasses import dataclass
+from datetime import date
 from pathlib import Path
 
 import msgspec
@@ -12,6 +13,8 @@ from fedcausal.transport.connection import Credential, read_credential
 PLAN_FORMAT_VERSION = 2
 # The node SITE + CLONE_SUFFIX is a second process of that site, with its own directory.
 CLONE_SUFFIX = "-clone"
+# Every node's calendar starts here, so that no run depends on the real date.
+START_DATE = date(2030, 2, 2)
 
 
 class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -34,8 +37,7 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     night_count: int = 0
     # Nodes follow the file of impairments, and replicas compact their logs within seconds.
     has_impairments: bool = False
-    # Replicas pack evidence and expire unused data within seconds, and a site merges its cohorts early.
-    # Analysts read only published rosters.
+    # Replicas pack evidence and expire unused data within seconds. Analysts read only published rosters.
     has_short_retention: bool = False
     # The interpreter of the release that creates the cluster, and that each node runs until its upgrade.
     earlier_python: str | None = None
@@ -101,6 +103,9 @@ class RunDirectory:
 
     def get_archived_bundle_path(self, search_id: str) -> Path:
         return self.archive_directory / search_id / "evidence.zip"
+
+    def get_date_path(self, node: str) -> Path:
+        return self.path / f"{node}.date"
 
     def get_export_path(self, site: str) -> Path:
         return self.study_directory / "sites" / f"{site}.parquet"

@@ -14,35 +14,61 @@ from msgspec.structs import replace
 from checker.exports import Exports, load_exports
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.discovery.availability import Availability
-from fedcausal.discovery.pipeline import build_graph
+from fedcausal.discovery.pipeline import build_graph, read_waiting_records
+from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays
 from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.plans import (
+    PLAN_ROUND_COUNT,
+    RoundContent,
+    build_roster,
+    collect_cohorts,
+    extend_plan,
+    iterate_derivations,
+    start_plan,
+)
 from fedcausal.protocol.queries import CountQuery, Query
-from fedcausal.protocol.roster import Cohort, Roster, RosterCohort
+from fedcausal.protocol.roster import Cohort, Plan, PlanRound, Roster, RosterCohort, RosterSite
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 
-class _ExportAnswers:
-    """An `AnswerSource` whose noise comes from the sites' secrets for `seed`."""
+class _ExportInputs:
+    """An `AnswerSource` and a `PlanSource`, whose noise comes from the sites' secrets for `seed`."""
 
-    def __init__(self, roster: Roster, paths: dict[str, tuple[Path, ...]], seed: int) -> None:
-        self._roster, self._paths, self._seed = roster, paths, seed
+    def __init__(self, dictionary: Dictionary, paths: dict[str, tuple[Path, ...]], seed: int) -> None:
+        self._dictionary, self._paths, self._seed = dictionary, paths, seed
         self._answerers: dict[str, CohortAnswerer] = {}
         self._bodies: dict[str, dict[Query, bytes]] = defaultdict(dict)
+        # By the digest of a round's sources, and by that of its content.
+        self._derived_contents: dict[str, RoundContent] = {}
+        self._contents: dict[str, RoundContent] = {}
 
-    def build_roster(self) -> Roster:
-        """Return the roster with the noisy counts of this source."""
-        sites = [
-            replace(site, cohorts=tuple(self._add_cohort(site.name, cohort) for cohort in site.cohorts))
-            for site in self._roster.sites
-        ]
-        return replace(self._roster, sites=tuple(sites))
+    def repeat_roster(self, published: Roster) -> Roster:
+        """Return `published` with the noisy counts of this source, once its plan has been derived again."""
+        for (site, _), (cohort, _) in collect_cohorts(published).items():
+            self._add_cohort(site, cohort)
+        for sources, plan_round in iterate_derivations(published):
+            self._contents[plan_round.content_digest] = self._derive_round(sources)
+        return replace(published, sites=self._count_sites(published.sites))
+
+    def plan_roster(self, published: Roster) -> Roster:
+        """Return the roster that the cohorts of `published` give if they are the only sources of its plan."""
+        sites = self._count_sites(published.sites)
+        plan = start_plan(self._dictionary, sites)
+        for _ in range(PLAN_ROUND_COUNT):
+            content = self._derive_round(sources := _build_complete_roster(self._dictionary, sites, plan))
+            plan = extend_plan(sources, content)
+            self._contents[plan.rounds[-1].content_digest] = content
+        return _build_complete_roster(self._dictionary, sites, plan)
+
+    def get_round_content(self, plan_round: PlanRound) -> RoundContent:
+        return self._contents[plan_round.content_digest]
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         for cohort_id, answerer in self._answerers.items():
@@ -53,26 +79,51 @@ class _ExportAnswers:
                 bodies.update(answerer.compute_bodies(queries, bodies))
         return [decode_arrays(self._bodies[key.cohort_id][key.query]) for key in keys]
 
-    def _add_cohort(self, site: str, item: RosterCohort) -> RosterCohort:
-        dictionary = self._roster.dictionary
-        table = load_exports(self._paths[item.cohort_id], dictionary)
-        cohort = Cohort(item.cohort_id, table.variable_names, item.noise_plan)
-        factory = create_keyed_factory(SiteKeys(derive_site_secret(self._seed, site)))
-        self._answerers[item.cohort_id] = CohortAnswerer(table, dictionary, cohort, factory, 1)
-        [count] = self.get_answers([AnswerKey(site, item.cohort_id, CountQuery())])
-        return replace(
-            item, variable_names=table.variable_names, noisy_record_count=int(count["record_count"][0])
+    def _derive_round(self, sources: Roster) -> RoundContent:
+        if sources.version not in self._derived_contents:
+            self._derived_contents[sources.version] = derive_plan_round(sources, self, 1)
+        return self._derived_contents[sources.version]
+
+    def _count_sites(self, sites: Sequence[RosterSite]) -> tuple[RosterSite, ...]:
+        return tuple(
+            replace(site, cohorts=tuple(self._add_cohort(site.name, cohort) for cohort in site.cohorts))
+            for site in sites
         )
+
+    def _add_cohort(self, site: str, item: RosterCohort) -> RosterCohort:
+        if item.cohort_id not in self._answerers:
+            table = load_exports(self._paths[item.cohort_id], self._dictionary)
+            cohort = Cohort(item.cohort_id, table.variable_names, item.noise_plan)
+            factory = create_keyed_factory(SiteKeys(derive_site_secret(self._seed, site)))
+            self._answerers[item.cohort_id] = CohortAnswerer(table, self._dictionary, cohort, factory, 1)
+        [count] = self.get_answers([AnswerKey(site, item.cohort_id, CountQuery())])
+        names = self._answerers[item.cohort_id].cohort.variable_names
+        return replace(item, variable_names=names, noisy_record_count=int(count["record_count"][0]))
+
+
+def _build_complete_roster(dictionary: Dictionary, sites: Sequence[RosterSite], plan: Plan) -> Roster:
+    """Every cohort has answered every round of `plan`."""
+    query_ids = tuple(item.query_id for item in plan.rounds if item.has_query)
+    sites = [
+        replace(site, cohorts=tuple(replace(cohort, query_ids=query_ids) for cohort in site.cohorts))
+        for site in sites
+    ]
+    return build_roster(dictionary, sites, plan)
 
 
 def compute_references(
     observations: Observations, exports: Exports, graphs: dict[str, Json], seed: int, job_count: int = 1
 ) -> Iterator[tuple[str, Json]]:
-    """Yield the id of each of `graphs`, and the graph that its roster and settings give under `seed`."""
+    """Yield the id of each of `graphs`, and the graph that its roster and settings give under `seed`.
+
+    Under another seed than the run's, the plan is a new one too.
+    """
     # A roster that no replica served violates P2.
     items = [item for item in graphs.items() if item[1]["roster_version"] in observations.rosters]
     items.sort(key=lambda item: item[1]["roster_version"])
-    compute_graphs = partial(_compute_graphs, exports.paths, observations.rosters, seed)
+    compute_graphs = partial(
+        _compute_graphs, exports.paths, observations.rosters, seed, seed == observations.plan.seed
+    )
     if job_count == 1:
         yield from compute_graphs(items)
         return
@@ -83,17 +134,21 @@ def compute_references(
 
 
 def _compute_graphs(
-    paths: dict[str, tuple[Path, ...]], rosters: dict[str, Json], seed: int, graphs: list[tuple[str, Json]]
+    paths: dict[str, tuple[Path, ...]],
+    rosters: dict[str, Json],
+    seed: int,
+    keeps_plan: bool,
+    graphs: list[tuple[str, Json]],
 ) -> list[tuple[str, Json]]:
-    results = []
+    results, inputs = [], None
     for version, group in groupby(graphs, key=lambda item: item[1]["roster_version"]):
-        answers = _ExportAnswers(msgspec.convert(rosters[version], Roster), paths, seed)
-        roster = answers.build_roster()
+        published = msgspec.convert(rosters[version], Roster)
+        inputs = inputs or _ExportInputs(published.dictionary, paths, seed)
+        roster = inputs.repeat_roster(published) if keeps_plan else inputs.plan_roster(published)
         for search_id, graph in group:
             document = msgspec.convert(graph, GraphDocument)
-            inspector = Inspector(roster, answers, DecidedTests(), 1)
-            expected = build_graph(
-                inspector, document.excluded_sites, document.settings, None, Availability.from_graph(document)
-            )
+            inspector = Inspector(roster, inputs, DecidedTests(), 1)
+            waiting = read_waiting_records(document)
+            expected = build_graph(inspector, document.excluded_sites, document.settings, None, waiting)
             results.append((search_id, msgspec.json.decode(msgspec.json.encode(expected))))
     return results

@@ -1,5 +1,6 @@
 """The profile `rollbacks`: old site directories, and a rollback of all replicas, under load."""
 
+import shutil
 import time
 from collections.abc import Callable
 from functools import partial
@@ -106,6 +107,8 @@ class RollbackScenario:
             supervisor.nodes[name].kill()
         for name in supervisor.members:
             replica_rollback.restore_disk(directory, recorder, name)
+        # A later `old_disk` fault must not bring back a log of the abandoned history.
+        shutil.rmtree(directory.path / "old-disks", ignore_errors=True)
         recorder.record_event(Condition("rolled_back", "", backup_time, restart_time := time.time()))
         for name in supervisor.members:
             supervisor.nodes[name].start()

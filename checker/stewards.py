@@ -9,10 +9,7 @@ from msgspec.structs import replace
 from checker import operations
 from checker.history import Fault, Recorder, Report
 from checker.plan import RunDirectory
-from fedcausal.ingest.sources.source import open_source
-from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.site.lifecycle import enrolment
-from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.service.replicated_history import synchronize_history
 from fedcausal.site.storage.directory import SiteDirectory
 
@@ -49,9 +46,7 @@ def make_decisions(directory: RunDirectory, recorder: Recorder, site: str) -> No
     export_paths = [directory.get_export_path(site)]
     if site == plan.refreshing_site:
         export_paths = [directory.refreshed_export_path]
-        recorder.record_event(Fault(start, "new_snapshot", site, detail=export_paths[0].name))
-        dictionary = read_dictionary(directory.dictionary_path)
-        take_snapshot(path, open_source(export_paths[0], dictionary), dictionary)
+        operations.refresh_export(directory, recorder, site, export_paths[0])
     if site in plan.growing_sites:
         export_paths.append(directory.get_addition_paths(site)[0])
         operations.add_cohorts(directory, recorder, site, export_paths[1:])
@@ -60,7 +55,7 @@ def make_decisions(directory: RunDirectory, recorder: Recorder, site: str) -> No
     # The site with the tight budget may have spent all of it.
     if lifetime_rho == max(plan.lifetime_rhos.values()):
         lifetime_rho *= _RESTRICTED_BUDGET_FRACTION
-    approval = replace(approval, budget=replace(approval.budget, lifetime_rho=lifetime_rho))
+    approval = replace(approval, options=replace(approval.options, lifetime_rho=lifetime_rho))
     excluded_names = [_EXCLUDED_VARIABLE] * (site == plan.tiny_site)
     if excluded_names:
         recorder.record_event(Fault(start, "new_snapshot", site, detail="restriction"))

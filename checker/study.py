@@ -32,8 +32,7 @@ PLANTED_VARIABLES = (
     Variable("planted_late", "continuous"),
 )
 # Each group is a complete graph of weak effects, and independent of all else. A search checks such edges
-# with row-level queries: regressions for the second group, and tables for the first, which need an end with
-# two other discrete neighbours.
+# with family queries.
 LINKED_GROUPS = (
     tuple(Variable(f"linked_level_{index}", "ordinal", ("0", "1", "2")) for index in range(4)),
     tuple(Variable(f"linked_value_{index}", "continuous") for index in range(3)),
@@ -48,7 +47,7 @@ SMALL_GROUP_SIZE = 9
 
 _TINY_SITE = "tiny"
 _STRONG_SHIFTS = ShiftSpec(mean=0.8, scale=0.7, prevalence=0.8, noise=0.4, slope=0.4)
-# Too little for the moments; for most row-level queries; and for any query after the first search.
+# The first export takes all of it.
 _TIGHT_LIFETIME_RHOS = (0.05, 0.08, 0.125)
 
 

@@ -23,16 +23,15 @@ from checker.promises import (
     disclosure,
     graphs,
     quorum,
-    quotas,
     records,
     restores,
     rollbacks,
+    rounds,
     slow_parts,
     stored_only,
     support,
 )
 from checker.timings import Failover, measure_failovers, measure_publication
-from checker.wire import decode_arrays
 
 _MAX_LISTED_VIOLATION_COUNT = 10
 
@@ -51,7 +50,7 @@ class Verdict(msgspec.Struct, kw_only=True):
 
 def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Iterator[str]]:
     """Return each promise's violations. A check runs only when its iterator is read."""
-    exports = Exports(observations.directory, observations.earlier_cohorts, observations.pools)
+    exports = Exports(observations.directory, observations.earlier_cohorts, observations.manifests)
 
     def check_timelines(check: Callable[..., Iterator[str]], *arguments: object) -> Iterator[str]:
         for timeline in observations.timelines:
@@ -79,7 +78,7 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
             stored_only.check_stored_progress(observations),
         ),
         "P6": chain(
-            check_timelines(quotas.check_skipped_tests),
+            check_timelines(rounds.check_skipped_tests),
             check_timelines(accuracy.check_reference, exports, job_count),
         ),
         "P7": check_timelines(accuracy.check_site_differences),
@@ -144,10 +143,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
     counts["search/archived"] = len(archives.list_moved_searches(observations))
     counts["exchanges"] = len(observations.history.exchanges)
     counts["test_reads"] = len(observations.test_reads)
-    for release in observations.distinct_releases:
-        counts[
-            "answers/table" if "counts" in decode_arrays(release.body) else f"answers/{release.query['type']}"
-        ] += 1
+    counts.update(f"answers/{release.query['type']}" for release in observations.distinct_releases)
     counts["answers/repeated"] = len(observations.releases) - len(observations.distinct_releases)
     counts["answers/from_clone"] = sum(item.exchange.node != item.site for item in observations.releases)
     counts["demands_for_witness_report"] = sum(item.status == 428 for item in observations.history.exchanges)
@@ -159,13 +155,10 @@ def _count_events(observations: Observations) -> dict[str, int]:
     )
     counts.update(f"graphs/{graph['settings']['kind']}" for graph in observations.graphs.values())
     counts["revoked_requests"] = sum(item.actor == REVOKED_NAME for item in observations.history.exchanges)
-    first_ids = {
-        offer.frozen_cohorts[0].cohort_id for _, offer in observations.offers if offer.frozen_cohorts
-    }
-    counts["merges"] = sum(members[0] in first_ids for members in observations.pools.values())
-    counts["pools"] = len(observations.pools)
-    counts["graphs_with_skipped_tests"] = sum(
-        bool(item.get("skipped_tests")) for item in observations.graphs.values()
+    rosters = [item for item in observations.rosters.values() if item.get("plan")]
+    counts["plans"] = len({item["plan"]["rounds"][0]["query_id"] for item in rosters})
+    counts["graphs_with_outside_contributors"] = sum(
+        bool(item.get("outside_contributors")) for item in observations.graphs.values()
     )
     counts["edges/all"] = sum(len(graph["edges"]) for graph in observations.graphs.values())
     counts["edges/false"] = len(list(accuracy.list_false_edges(observations)))

@@ -8,16 +8,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 Json = dict[str, Any]
-# x, y, given, restriction, method
-CanonicalKey = tuple[str, str, tuple[str, ...], tuple[str, ...], str]
+# x, y, given, restriction, method, regression
+CanonicalKey = tuple[str, str, tuple[str, ...], tuple[str, ...], str, int | None]
 
 FINAL_STATES = ("published", "failed", "cancelled")
-_KEY_FIELDS = ("x", "y", "given", "restriction", "method")
+_KEY_FIELDS = ("x", "y", "given", "restriction", "method", "regression")
 
 
 def canonicalize_key(key: Json) -> CanonicalKey:
     given, restriction = tuple(key.get("given", ())), tuple(key.get("restriction", ()))
-    return key["x"], key["y"], given, restriction, key.get("method", "moment")
+    return key["x"], key["y"], given, restriction, key.get("method", "moment"), key.get("regression")
 
 
 def list_graph_tests(graph: Json) -> Iterator[tuple[Json, Json | None]]:

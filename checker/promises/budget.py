@@ -12,11 +12,10 @@ import msgspec
 
 from checker.exports import Exports
 from checker.observations import Observations, Release
-from checker.promises.quotas import check_reserves
+from checker.promises.rounds import check_rounds
 from checker.wire import decode_arrays
 from fedcausal.api import site_messages as messages
 
-_EXPLORATORY_FRACTION = Fraction(1, 4)
 # For a total that the site states as a float.
 _RHO_TOLERANCE = 1e-9
 # In seconds: a site may have passed its last check of the approval just before a withdrawal.
@@ -54,7 +53,7 @@ def check_budgets(observations: Observations, exports: Exports) -> Iterator[str]
     for site, ledger in ledgers.items():
         yield from _check_chain(site, ledger)
         yield from _check_spending(observations, exports, site, ledger)
-        yield from check_reserves(observations, site, ledger.list_entries())
+        yield from check_rounds(observations, exports, site, ledger.list_entries())
         for entry in ledger.list_entries():
             for charge in entry.charges:
                 if (key := (site, charge.cohort_id, charge.query_id)) in charges:
@@ -115,29 +114,30 @@ def _check_spending(
     """The budget follows patients. The exports tell which cohorts share them, not the site's own indices."""
     lifetime_rho = Fraction(observations.plan.lifetime_rhos[site])
     offered = [
-        {cohort.cohort_id for cohort in offer.frozen_cohorts or offer.cohorts}
+        {cohort.cohort_id for cohort in offer.cohorts}
         for item, offer in observations.offers
         if item.actor == site and offer.cohorts
     ]
     was_cloned = any((fault.kind, fault.node) == ("clone", site) for fault in observations.history.faults)
     has_only_added = not was_cloned and all(earlier <= later for earlier, later in pairwise(offered))
     totals: dict[str, Fraction] = defaultdict(Fraction)
-    exploratory_totals: dict[str, Fraction] = defaultdict(Fraction)
+    # The count that selects the calendar covers all patients.
+    size_rho = Fraction(0)
     for entry in ledger.list_entries():
         for charge in entry.charges:
+            if charge.purpose == "size":
+                size_rho += Fraction(charge.rho)
+                continue
             for group in exports.list_patient_groups(charge.cohort_id):
                 totals[group] += Fraction(charge.rho)
-                exploratory_totals[group] += Fraction(charge.rho) * (entry.kind == "exploratory")
-        total = float(max(totals.values(), default=0))
+        total = float(size_rho + max(totals.values(), default=0))
         statement = f"ledger entry {entry.sequence_number} of site {site} states rho {entry.spent_rho}"
         if entry.spent_rho < total - _RHO_TOLERANCE:
             yield f"{statement}, but a patient was charged {total}"
         if entry.spent_rho > total + _RHO_TOLERANCE and has_only_added:
             yield f"{statement}, but its disjoint cohorts cost at most {total}"
-    if (spent_rho := max(totals.values(), default=0)) > lifetime_rho:
+    if (spent_rho := size_rho + max(totals.values(), default=0)) > lifetime_rho:
         yield f"site {site} spent rho {float(spent_rho)} of its budget of {float(lifetime_rho)}"
-    if (spent_rho := max(exploratory_totals.values(), default=0)) > _EXPLORATORY_FRACTION * lifetime_rho:
-        yield f"site {site} spent rho {float(spent_rho)}, above the exploratory quota"
 
 
 def _check_full_disks(observations: Observations) -> Iterator[str]:

@@ -31,14 +31,13 @@ def check_decisions(observations: Observations, exports: Exports) -> Iterator[st
 
 
 def _list_undone_decisions(exports: Exports, offer: Offer, decisions: Json) -> Iterator[str]:
-    cohorts = offer.frozen_cohorts or offer.cohorts
+    cohorts = offer.cohorts
     if offer.lifetime_rho > decisions["lifetime_rho"]:
         yield "lower budget"
     if offer.allows_evidence_bundles and not decisions["allows_evidence_bundles"]:
         yield "withholding of evidence"
     if any(name in cohort.variable_names for cohort in cohorts for name in decisions["excluded_names"]):
         yield "exclusion of a variable"
-    # `exports` has no id for a cohort with an excluded variable.
     export_names = {path.name for cohort in cohorts for path in exports.paths.get(cohort.cohort_id, ())}
-    if not decisions["excluded_names"] and export_names != set(decisions["export_names"]):
+    if export_names != set(decisions["export_names"]):
         yield f"refresh or addition ({sorted(export_names)} instead of {decisions['export_names']})"

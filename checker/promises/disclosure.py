@@ -14,7 +14,9 @@ from checker.observations import Observations, Release
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from fedcausal.api import site_messages as messages
+from fedcausal.protocol.family_queries import FamilyQuery, Missing
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition, SearchReceipt, WitnessReport
+from fedcausal.queries.family.answer import decode_family_answer
 from fedcausal.queries.features import NO_MASK
 from fedcausal.transport.statements import decode_statement
 
@@ -79,13 +81,12 @@ def check_repeated_answers(observations: Observations, exports: Exports) -> Iter
     noise_owners: dict[bytes, Release] = {}
     for release in first_releases.values():
         arrays = decode_arrays(release.body)
-        is_count = release.query["type"] == "count" or "counts" in arrays
-        if is_count and arrays["noise_deviation"][0] < MIN_RECORD_COUNT:
+        if release.query["type"] == "count" and arrays["noise_deviation"][0] < MIN_RECORD_COUNT:
             yield f"{release} has a noise deviation of {arrays['noise_deviation'][0]}"
-        if "counts" not in arrays:
+        if release.query["type"] != "marginal":
             continue
-        exact = _count_cells(exports, release, exports.read_columns(*exports.paths[release.cohort_id]))
-        noise = (arrays["counts"] - exact)[arrays["counts"] != 0]
+        exact = count_levels(exports, exports.read_columns(*exports.paths[release.cohort_id]))
+        noise = (arrays["level_counts"] - exact)[arrays["level_counts"] != 0]
         if noise.size >= _MIN_COMPARED_CELL_COUNT:
             if not noise.any():
                 yield f"{release} has no noise"
@@ -138,19 +139,36 @@ def _list_small_groups(exports: Exports, release: Release, columns: Columns, arr
         for (name, column), feature_count in zip(columns.items(), arrays["feature_counts"], strict=True):
             if feature_count and _count_observed(column) < MIN_RECORD_COUNT:
                 yield f"variable {name}"
-    elif "counts" in arrays:
-        exact = _count_cells(exports, release, columns)
-        for axis, name in enumerate(_list_variables(release)):
-            for level in range(exact.shape[axis]):
-                if (
-                    exact.take(level, axis).sum() < MIN_RECORD_COUNT
-                    and arrays["counts"].take(level, axis).any()
-                ):
-                    yield f"level {level} of {name}"
-    elif release.query["type"] == "row_level":
-        complete_count = _count_observed(np.sum([columns[name] for name in _list_variables(release)], axis=0))
-        if complete_count < MIN_RECORD_COUNT and any(array.any() for array in arrays.values()):
-            yield "the complete cases"
+    elif release.query["type"] == "profile":
+        names = list(columns)
+        for owner, shares, sums in zip(
+            arrays["owners"], arrays["observed_shares"], arrays["coefficients"], strict=True
+        ):
+            for name, share, values in zip(names, shares, sums.T, strict=True):
+                count = exports.count_complete_records(release.cohort_id, names[owner], name)
+                if count < MIN_RECORD_COUNT and (share or values.any()):
+                    yield f"the profile of {name} over {names[owner]}"
+    elif release.query["type"] == "family":
+        yield from _list_small_families(exports, release, arrays)
+
+
+def _list_small_families(exports: Exports, release: Release, arrays: Arrays) -> Iterator[str]:
+    """A sum covers the complete cases that also have the variables of its one or two terms."""
+    query = msgspec.convert(release.query, FamilyQuery)
+    for family, sums in zip(query.families, decode_family_answer(query, arrays), strict=True):
+        if sums is None:
+            continue
+        required_names = {feature.variable for feature in family.features} - set(family.optional)
+        term_names = [
+            {item.variable for item in term if not isinstance(item, Missing)} for term in ((), *family.terms)
+        ]
+        name_sets = {
+            tuple(sorted(required_names | term_names[row] | term_names[column]))
+            for row, column in np.argwhere(sums.is_pair_released)
+        }
+        for names in name_sets:
+            if exports.count_complete_records(release.cohort_id, *names) < MIN_RECORD_COUNT:
+                yield f"the complete cases of {', '.join(names)}"
 
 
 def _list_small_pairs(exports: Exports, release: Release, names: list[str], arrays: Arrays) -> Iterator[str]:
@@ -182,17 +200,16 @@ def _list_small_marginals(exports: Exports, columns: Columns, arrays: Arrays) ->
                 yield f"level {level} of {name}"
 
 
-def _list_variables(release: Release) -> list[str]:
-    return [release.query["x"], release.query["y"], *release.query["given"]]
-
-
 def _count_observed(column: NDArray[np.float32]) -> int:
     return int(np.count_nonzero(~np.isnan(column)))
 
 
-def _count_cells(exports: Exports, release: Release, columns: Columns) -> NDArray[np.int64]:
-    names = _list_variables(release)
-    shape = [len(exports.dictionary.get_variable(name).levels) for name in names]
-    codes = np.array([columns[name] for name in names])
-    cells = np.ravel_multi_index(tuple(codes[:, ~np.isnan(codes).any(axis=0)].astype(np.intp)), shape)
-    return np.bincount(cells, minlength=int(np.prod(shape))).reshape(shape)
+def count_levels(exports: Exports, columns: Columns) -> NDArray[np.int64]:
+    """Return the exact values of a marginal answer's `level_counts`."""
+    return np.array(
+        [
+            np.count_nonzero(column == index)
+            for name, column in columns.items()
+            for index in range(len(exports.dictionary.get_variable(name).levels))
+        ]
+    )

@@ -148,10 +148,16 @@ def _check_snapshots(
     small_ids = {
         key for key, paths in exports.paths.items() if exports.count_records(*paths) < MIN_RECORD_COUNT
     }
+    # Only a graph that says so may use a site's previous export.
+    refreshed_names = {
+        item["name"] for item in graph.get("site_records", ()) if item["waiting"].get("has_waiting_refresh")
+    }
     for site in observations.rosters.get(graph["roster_version"], {}).get("sites", ()):
         snapshots = [
-            [cohort.cohort_id for cohort in offer.cohorts if cohort.cohort_id not in small_ids]
+            [cohort.cohort_id for cohort in export.cohorts if cohort.cohort_id not in small_ids]
             for offer in observations.list_valid_offers(search_id, site["name"])
+            for export in (offer, offer.previous_export if site["name"] in refreshed_names else None)
+            if export
         ]
         if (cohort_ids := [cohort["cohort_id"] for cohort in site["cohorts"]]) not in snapshots:
             yield f"graph {search_id} has cohorts {cohort_ids} of {site['name']}, not its current snapshot"

@@ -2,20 +2,16 @@
 
 import re
 from collections.abc import Iterator
-from itertools import pairwise
 
 import numpy as np
 
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.wire import Json
-from fedcausal.api.site_messages import Offer
 from fedcausal.protocol.roster import NoisePlan
 
 # An upgrade to another answer version changes the ids of a site's cohorts.
 _UPGRADE_REASONS = ("other_release", "snapshot_changed")
-# In seconds: a site can refuse a cohort just before it sends the offer without it.
-_OFFER_DELAY = 1.0
 # The quorum is measured on noisy counts.
 _RECORD_FRACTION_TOLERANCE = 0.005
 
@@ -73,7 +69,7 @@ def _may_have_lost_variables(
         name
         for site in _list_awaited_sites(status)
         for offer in observations.list_valid_offers(search_id, site)
-        if answered_ids.isdisjoint(cohort.cohort_id for cohort in offer.cohorts + offer.frozen_cohorts)
+        if answered_ids.isdisjoint(cohort.cohort_id for cohort in offer.cohorts)
         for cohort in offer.cohorts
         for name in cohort.variable_names
     }
@@ -187,48 +183,12 @@ def _check_exclusions(observations: Observations) -> Iterator[str]:
         if exchange.actor in upgraded_nodes and refusal.reason == "site_error" and "version" in refusal.detail
     }
     causes |= {(site, reason) for site in upgraded_nodes for reason in _UPGRADE_REASONS}
-    # A wiped site, or a clone, does not have the cohorts that were added.
-    reverted_sites = _list_faulted_nodes(observations, "wipe") | _list_faulted_nodes(observations, "clone")
-    causes |= {
-        (site, "snapshot_changed")
-        for site in reverted_sites & _list_faulted_nodes(observations, "added_cohort")
-    }
     exclusions = {
         (site["name"], site["reason"]): f"{search_id}: {site['detail']}"
         for search_id, reads in observations.statuses.items()
-        for exchange, status in reads
+        for _, status in reads
         for site in status["excluded_sites"]
         if site["reason"] != ("not_stored" if status["settings"]["kind"] == "stored_only" else "timeout")
-        and not (
-            site["reason"] == "snapshot_changed"
-            and _was_pool_dropped(observations, search_id, site["name"], exchange.end)
-        )
     }
     for site, reason in sorted(exclusions.keys() - causes):
         yield f"site {site} was excluded as {reason} without such a cause, in {exclusions[site, reason]}"
-
-
-def _was_pool_dropped(observations: Observations, search_id: str, site: str, end: float) -> bool:
-    """A site answers for a pool's current and previous release, so a search can outlive the one it uses."""
-    start = observations.get_submission_interval(search_id)[0]
-    offers = [
-        (item, offer) for item, offer in observations.offers if item.actor == site and offer.frozen_cohorts
-    ]
-    used_ids = {
-        cohort.cohort_id
-        for offer in observations.list_valid_offers(search_id, site)
-        for cohort in offer.cohorts
-    }
-    return any(
-        start < exchange.end
-        and exchange.start < end + _OFFER_DELAY
-        and used_ids & _list_replaced_releases(earlier, later)
-        for (_, earlier), (exchange, later) in pairwise(offers)
-    )
-
-
-def _list_replaced_releases(earlier: Offer, later: Offer) -> set[str]:
-    """A merge replaces frozen cohorts too, the first one included, although the site still has them."""
-    dropped_ids = set(earlier.answerable_ids) - set(later.answerable_ids)
-    is_merged = later.cohorts and later.cohorts[0] not in later.frozen_cohorts
-    return dropped_ids if is_merged else dropped_ids - {item.cohort_id for item in earlier.frozen_cohorts}

@@ -37,7 +37,7 @@ def test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported(
     assert verdict.violations == {}
     assert sum(count for name, count in verdict.counts.items() if name.startswith("fault/")) >= 5
     assert verdict.counts["latest_read/served"] and verdict.counts["test_reads"]
-    assert verdict.counts["answers/table"] and verdict.counts["answers/row_level"]
+    assert verdict.counts["answers/family"] and verdict.counts["answers/profile"]
 
     violations = planted_violations.VIOLATIONS
     assert [name for name, case in violations.items() if not is_reported(directory, history, *case)] == []

@@ -8,6 +8,7 @@ import zipfile
 
 import msgspec
 import numpy as np
+import pyarrow.parquet as pq
 from msgspec.structs import replace
 
 from checker.exports import Exports
@@ -16,21 +17,27 @@ from checker.observations import Observations
 from checker.plan import CLONE_SUFFIX
 from checker.probes import DELAYED_NAME, REVOKED_NAME
 from checker.promises.cluster import list_final_members
+from checker.promises.disclosure import count_levels
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
 from checker.wire import decode_arrays
 from checker.workload import AUDITOR_NAME, FINAL_SEARCH_ID, FIRST_SEARCH_ID
 from fedcausal.api import site_messages as messages
 from fedcausal.evidence.bundle.archive import TEST_PREFIX
 from fedcausal.evidence.concealment import Concealment
+from fedcausal.ingest.digest import compute_content_digest
+from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import encode_arrays
+from fedcausal.protocol.family_queries import Curve, Family, build_family_query
 from fedcausal.protocol.graph_document import GraphDocument, TestSummary
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Roster
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.queries.family.answer import encode_family_answer, unpack_family
 
 # By name: the promise, a part of the expected message, and the edit.
 VIOLATIONS = {}
+# No plan asks it. Too few records have both of its variables.
+SPARSE_QUERY = build_family_query([Family(Curve("planted_early"), ((Curve("planted_late"),),))])
 
 
 def register_violation(promise, expected_text):
@@ -49,7 +56,7 @@ class HistoryEditor:
         self.observations = Observations(directory, history)
         self.plan = self.observations.plan
         self.plan_changes = {}
-        self.exports = Exports(directory, pools=self.observations.pools)
+        self.exports = Exports(directory, manifests=self.observations.manifests)
         self.time = history.exchanges[-1].start + 100
         self.replica_id, self.url = next(iter(list_final_members(self.observations).items()))
         self.published = copy.deepcopy(self.observations.graph_reads[-1][2]) | {"possibly_not_latest": False}
@@ -123,8 +130,13 @@ class HistoryEditor:
             "operator", "PUT", "/v1/cluster/members/planted", msgspec.json.encode(body), status
         )
 
-    def get_cohort_id(self, path):
-        return next(key for key, item in self.exports.paths.items() if item == (path,))
+    def create_cohort(self, site, path):
+        """Return the id of a further cohort of `site`, which has the records in `path`."""
+        cohort_id = f"planted {path.name}"
+        digests = {cohort_id: [compute_content_digest(open_source(path, self.exports.dictionary))]}
+        content = msgspec.json.encode(digests).decode()
+        self.history.reports.append(Report("manifest", site, self.time, self.time, content))
+        return cohort_id
 
     def get_test(self):
         pages = self.observations.find_responses(f"({self.tests_path})")
@@ -143,15 +155,21 @@ class HistoryEditor:
     def append_submission(self, site, submission):
         self.append_exchange(site, "POST", messages.ANSWERS_PATH, messages.encode_message(submission), 204)
 
-    def append_table(self, release, noise, cohort_id=None, keeps_rare_level=False):
-        exports, cohort_id = self.exports, cohort_id or release.cohort_id
-        columns = exports.read_columns(*exports.paths[cohort_id])
-        names = ("planted_prevalence", "planted_rare")
-        exact = np.histogram2d(*(columns[name] for name in names), [range(3), range(4)])[0].astype(np.int64)
-        counts = (exact + noise) * [1, 1, keeps_rare_level]
-        release = dataclasses.replace(release, cohort_id=cohort_id)
+    def append_level_counts(self, site, path, noise):
+        """Send marginals of `path` whose level counts have `noise`."""
+        release = next(
+            item
+            for item in self.observations.releases
+            if (item.site, item.query["type"]) == (site, "marginal")
+        )
+        counts = count_levels(self.exports, self.exports.read_columns(path)) + noise
+        release = dataclasses.replace(release, cohort_id=self.create_cohort(site, path))
+        self.append_release(release, level_counts=counts)
+
+    def append_sparse_family(self):
+        sums = unpack_family(2, np.arange(2), np.ones(7), np.ones(6), np.ones(3, bool))
         self.append_release(
-            release, None, RowLevelQuery(*names), counts=counts, noise_deviation=np.array([99.0])
+            self.get_release("moment"), None, SPARSE_QUERY, **encode_family_answer(SPARSE_QUERY, [sums])
         )
 
     def get_last_entry(self):
@@ -160,12 +178,12 @@ class HistoryEditor:
         signed_entry = msgspec.convert(page["entries"][-1], messages.SignedLedgerEntry)
         return signed_entry, msgspec.msgpack.decode(signed_entry.content, type=messages.LedgerEntry)
 
-    def append_entry(self, is_successor=True, kind="official", spent_rho=None, **charge_fields):
+    def append_entry(self, is_successor=True, spent_rho=None, **charge_fields):
         signed_entry, entry = self.get_last_entry()
         if is_successor:
             digest = hashlib.sha256(signed_entry.content).hexdigest()
             entry = replace(entry, sequence_number=entry.sequence_number + 1, previous_digest=digest)
-        entry = replace(entry, kind=kind, charges=(replace(entry.charges[0], **charge_fields),), created_at=1)
+        entry = replace(entry, charges=(replace(entry.charges[0], **charge_fields),), created_at=1)
         entry = replace(entry, spent_rho=entry.spent_rho if spent_rho is None else spent_rho)
         content = messages.encode_message(replace(signed_entry, content=messages.encode_message(entry)))
         self.append_exchange(entry.site, "POST", messages.LEDGER_PATH, content, 204)
@@ -217,7 +235,7 @@ def lose_confirmed_replacement(editor):
 def leave_out_added_cohort(editor):
     site = next(name for name in editor.graph["sites"] if name not in editor.plan.growing_sites)
     offer = next(offer for item, offer in editor.observations.offers if item.actor == site and offer.cohorts)
-    added_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[0])
+    added_id = editor.create_cohort(site, editor.directory.get_export_path(site))
     offer = replace(offer, cohorts=(*offer.cohorts, replace(offer.cohorts[0], cohort_id=added_id)))
     editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
     editor.append_search()
@@ -286,21 +304,33 @@ def release_rare_level_count(editor):
     editor.append_release(release, level_counts=np.maximum(decode_arrays(release.body)["level_counts"], 9))
 
 
-@register_violation("P3", "level 2 of planted_rare")
-def release_rare_level_cells(editor):
-    editor.append_table(editor.get_release("count"), 7, keeps_rare_level=True)
+@register_violation("P3", "the complete cases of planted_early, planted_late")
+def release_family_of_small_pair(editor):
+    editor.append_sparse_family()
+
+
+@register_violation("P3", "the profile of planted_sparse")
+def release_profile_of_sparse_variable(editor):
+    release = editor.get_release("profile")
+    variable_count = len(decode_arrays(release.body)["units"])
+    editor.append_release(
+        release,
+        owners=np.array([0]),
+        observed_shares=np.ones((1, variable_count)),
+        coefficients=np.ones((1, 2, variable_count)),
+    )
 
 
 @register_violation("P3", "summarizes the cohort")
 def release_count_of_tiny_site(editor):
-    cohort_id = editor.get_cohort_id(editor.directory.get_export_path("tiny"))
+    cohort_id = editor.create_cohort("tiny", editor.directory.get_export_path("tiny"))
     editor.append_release(dataclasses.replace(editor.get_release("count"), cohort_id=cohort_id), "tiny")
 
 
 @register_violation("P3", "summarizes the cohort")
 def release_count_of_small_added_cohort(editor):
     [site] = editor.plan.growing_sites
-    cohort_id = editor.get_cohort_id(editor.directory.get_addition_paths(site)[1])
+    cohort_id = editor.create_cohort(site, editor.directory.get_addition_paths(site)[1])
     editor.append_release(dataclasses.replace(editor.get_release("count"), cohort_id=cohort_id), site)
 
 
@@ -314,9 +344,9 @@ def exceed_budget(editor):
     editor.append_entry(query_id="new", rho=1.0)
 
 
-@register_violation("P4", "exploratory quota")
-def exceed_exploratory_quota(editor):
-    editor.append_entry(kind="exploratory", query_id="new", rho=0.26)
+@register_violation("P4", "times for the round families")
+def pay_for_a_second_plan(editor):
+    editor.append_entry(query_id="new", purpose="families", rho=1e-6)
 
 
 @register_violation("P4", "forks or breaks")
@@ -338,12 +368,12 @@ def release_before_commit(editor):
 
 @register_violation("P4", "without a committed charge")
 def release_without_charge(editor):
-    editor.append_table(editor.get_release("count"), 7)
+    editor.append_sparse_family()
 
 
 @register_violation("P4", "but a patient was charged")
 def charge_overlapping_cohort_in_parallel(editor):
-    cohort_id = editor.get_cohort_id(editor.directory.refreshed_export_path)
+    cohort_id = editor.create_cohort(editor.plan.refreshing_site, editor.directory.refreshed_export_path)
     editor.append_entry(cohort_id=cohort_id, query_id="new", rho=editor.get_last_entry()[1].spent_rho + 0.001)
 
 
@@ -351,7 +381,8 @@ def charge_overlapping_cohort_in_parallel(editor):
 def charge_added_cohort_in_sequence(editor):
     editor.history.faults = [fault for fault in editor.history.faults if fault.kind != "clone"]
     editor.history.exchanges = [item for item in editor.history.exchanges if item.path != messages.OFFER_PATH]
-    cohort_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[1])
+    [site] = editor.plan.growing_sites
+    cohort_id = editor.create_cohort(site, editor.directory.get_addition_paths(site)[1])
     spent_rho = editor.get_last_entry()[1].spent_rho + 0.001
     editor.append_entry(spent_rho=spent_rho, cohort_id=cohort_id, query_id="new", rho=0.001)
 
@@ -367,7 +398,7 @@ def spend_remaining_budget_in_site_and_clone(editor):
 
 @register_violation("P4", "a full disk cannot hold its charge")
 def release_on_full_disk(editor):
-    site, query = editor.get_last_entry()[1].site, RowLevelQuery("planted_gain", "planted_offset")
+    site, query = editor.get_last_entry()[1].site, SPARSE_QUERY
     editor.begin_condition("full_disk", site)
     query_id = hashlib.sha256(msgspec.json.encode(query, order="sorted")).hexdigest()
     release = editor.get_release("count")
@@ -379,7 +410,7 @@ def release_on_full_disk(editor):
 def release_after_withdrawal(editor):
     release = editor.get_release("count")
     editor.begin_condition("withdrawn", release.site)
-    editor.append_release(release, query=RowLevelQuery("planted", "query"))
+    editor.append_release(release, query=SPARSE_QUERY)
 
 
 @register_violation("P5", "instead of pausing")
@@ -473,14 +504,14 @@ def draw_other_noise_in_clone(editor):
 @register_violation("P8", "have the same noise")
 def share_noise_between_snapshots(editor):
     site = editor.plan.refreshing_site
-    paths = (editor.directory.get_export_path(site), editor.directory.refreshed_export_path)
-    for cohort_id in map(editor.get_cohort_id, paths):
-        editor.append_table(editor.get_release("count"), np.arange(1, 7).reshape(2, 3), cohort_id, True)
+    for path in (editor.directory.get_export_path(site), editor.directory.refreshed_export_path):
+        editor.append_level_counts(site, path, 7)
 
 
 @register_violation("P8", "has no noise")
-def release_exact_table(editor):
-    editor.append_table(editor.get_release("count"), 0, keeps_rare_level=True)
+def release_exact_counts(editor):
+    site = editor.plan.refreshing_site
+    editor.append_level_counts(site, editor.directory.get_export_path(site), 0)
 
 
 @register_violation("P1", "confirmed writes are not in")
@@ -630,7 +661,7 @@ def exclude_site_without_upgrade(editor):
 
 
 @register_violation("P5", "site tiny was excluded as snapshot_changed without such a cause")
-def exclude_site_that_dropped_no_pool(editor):
+def exclude_site_that_kept_its_export(editor):
     editor.append_search(excluded_sites=[{"name": "tiny", "reason": "snapshot_changed", "detail": ""}])
 
 
@@ -662,42 +693,20 @@ def count_records_that_are_not_used(editor):
     editor.append_search()
 
 
-@register_violation("P10", "misstates the records that wait")
-def conceal_waiting_addition(editor):
-    statement = next(
-        item for item in editor.graph["site_records"] if item["name"] not in editor.plan.growing_sites
-    )
-    offer = editor.observations.list_valid_offers(editor.search_id, statement["name"])[0]
-    added_id = editor.get_cohort_id(editor.directory.get_addition_paths(editor.plan.growing_sites[0])[0])
-    cohort = next(item.cohorts[0] for _, item in editor.observations.offers if item.cohorts)
-    offer = replace(offer, frozen_cohorts=(*offer.cohorts, replace(cohort, cohort_id=added_id)))
-    editor.append_exchange(statement["name"], "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
+@register_violation("P10", "misstates the date")
+def claim_later_records(editor):
+    editor.graph["site_records"][0]["waiting"]["sealed_on"] = "2099-01-01"
     editor.append_search()
 
 
-@register_violation("P10", "for too long")
-def keep_additions_waiting(editor):
-    editor.graph["site_records"][0]["waiting"] = {"reason": "next_release", "addition_count": 15}
-    editor.append_search()
-
-
-@register_violation("P10", "misstates the records that wait")
-def hold_back_additions_without_a_loss(editor):
-    statement = next(
-        item for item in editor.graph["site_records"] if item["name"] not in editor.plan.growing_sites
-    )
-    statement["waiting"] = {"reason": "next_release", "addition_count": 2, "noisy_record_count": None}
-    offer = editor.observations.list_valid_offers(editor.search_id, statement["name"])[0]
-    offer = replace(offer, waiting=msgspec.convert(statement["waiting"], type(offer.waiting)))
-    editor.history.faults.append(Fault(editor.time, "added_cohort", statement["name"]))
-    editor.append_exchange(statement["name"], "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
-    editor.append_search()
-
-
-@register_violation("P10", "lacks 2 nights of records")
-def miss_release_day(editor):
-    editor.plan_changes["night_count"] = 2
-    editor.begin_condition("records_due", editor.graph["sites"][0])
+@register_violation("P10", "lacks 1 nights of records")
+def miss_count_date(editor):
+    site = editor.graph["sites"][0]
+    editor.plan_changes["night_count"] = 1
+    for name in {site, *editor.plan.growing_sites}:
+        [path] = editor.directory.get_night_paths(name, 1)
+        pq.write_table(pq.read_table(editor.directory.get_export_path(name)).slice(1), path)
+    editor.begin_condition("records_due", site)
     editor.append_search()
 
 
@@ -741,27 +750,19 @@ def serve_revoked_token(editor):
     editor.append_exchange(REVOKED_NAME, "GET", "/v1/sites", response=b"[]")
 
 
-@register_violation("P4", "uses the budget of a planned refresh")
-def spend_reserved_budget(editor):
+@register_violation("P4", "above the offered price")
+def exceed_price_of_export(editor):
     editor.append_entry(query_id="new", rho=0.25)
 
 
-@register_violation("P4", "gives exploratory searches")
-def exceed_exploratory_quota_of_snapshot(editor):
-    editor.append_entry(kind="exploratory", query_id="new", rho=0.07)
+@register_violation("P4", "noise floors in epoch")
+def exceed_noise_floor_by_fits(editor):
+    editor.append_entry(query_id="new", purpose="fit", rho=1e-6, floor_share=0.9)
 
 
-@register_violation("P6", "skips tests, but no cohort")
-def skip_test_without_a_spent_quota(editor):
-    roster = copy.deepcopy(editor.observations.rosters[editor.graph["roster_version"]])
-    for site in roster["sites"]:
-        for cohort in site["cohorts"]:
-            cohort["cohort_id"] = cohort["cohort_id"][::-1]
-    editor.append_read("/v1/rosters/planted", roster)
-    editor.append_search(
-        editor.graph
-        | {"roster_version": "planted", "skipped_tests": [{"x": "planted_gain", "y": "planted_offset"}]}
-    )
+@register_violation("P6", "graph planted skips tests")
+def skip_test(editor):
+    editor.append_search(editor.graph | {"skipped_tests": [{"x": "planted_gain", "y": "planted_offset"}]})
 
 
 @register_violation("P5", "are a quorum")
@@ -811,26 +812,6 @@ def drop_site_from_stored_only_search(editor):
     editor.append_search(
         editor.graph | {"settings": settings, "sites": [], "excluded_sites": []}, settings=settings
     )
-
-
-@register_violation("P5", "was excluded as snapshot_changed without such a cause")
-def exclude_site_that_dropped_an_unused_pool(editor):
-    """The search started with the release after the dropped one, for which the site must still answer."""
-    site = editor.plan.tiny_site
-    offer = next(offer for item, offer in editor.observations.offers if item.actor == site and offer.cohorts)
-
-    def append_offer(previous_id, current_id):
-        cohorts = (replace(offer.cohorts[0], cohort_id=current_id),)
-        quotas = (messages.CohortQuota(previous_id, 0.1, 0.0),)
-        pooled = replace(offer, cohorts=cohorts, quotas=quotas, frozen_cohorts=offer.cohorts)
-        editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(pooled), 204)
-
-    append_offer("first", "second")
-    editor.append_exchange("official", "PUT", "/v1/searches/planted", b"{}", status=503)
-    submission_time = editor.time
-    append_offer("second", "third")
-    excluded = [{"name": site, "reason": "snapshot_changed", "detail": ""}]
-    editor.append_search(submitted_at=submission_time, excluded_sites=excluded)
 
 
 @register_violation("P2", "the baseline of graph planted")
@@ -931,21 +912,3 @@ def report_lost_quorum_despite_writes(editor):
 def exclude_upgraded_site_for_an_error(editor):
     editor.history.faults.append(Fault(editor.time, "upgrade", "tiny"))
     editor.append_search(excluded_sites=[{"name": "tiny", "reason": "site_error", "detail": ""}])
-
-
-@register_violation("P4", "uses the budget of a planned refresh")
-def spend_reserved_budget_under_answer_version_2(editor):
-    entry = editor.append_entry(query_id="new", rho=0.25)
-    for exchange, offer in editor.observations.offers:
-        if exchange.actor == entry.site:
-            content = messages.encode_message(replace(offer, answer_code_version=2))
-            editor.append_exchange(entry.site, "PUT", messages.OFFER_PATH, content, 204)
-
-
-@register_violation("P6", "graph planted skips tests")
-def skip_test_whose_answers_are_stored(editor):
-    reads = editor.observations.test_reads
-    version, test = next((key[0], test) for _, key, test in reads if test and key[1][4] == "row_level")
-    editor.append_search(
-        editor.graph | {"roster_version": version, "skipped_tests": [test["summary"]["key"]]}
-    )
