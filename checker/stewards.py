@@ -10,6 +10,7 @@ from checker import operations
 from checker.history import Fault, Recorder, Report
 from checker.plan import RunDirectory
 from fedcausal.site.lifecycle import enrolment
+from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.service.replicated_history import synchronize_history
 from fedcausal.site.storage.directory import SiteDirectory
 
@@ -62,6 +63,9 @@ def make_decisions(directory: RunDirectory, recorder: Recorder, site: str) -> No
         names = tuple(name for name in approval.variable_names if name not in excluded_names)
         approval = replace(approval, variable_names=names, allows_evidence_bundles=False)
     enrolment.approve_study(path, approval)
+    if excluded_names:
+        # Without the variable, the records are another export.
+        replace_export(path)
     if site == plan.withdrawing_site:
         recorder.record_event(Fault(time.time(), "withdrawal", site))
         enrolment.withdraw_site(path, _COMMAND_TIMEOUT)
