@@ -44,10 +44,18 @@ class Intervals(NamedTuple):
     prediction: Array | None
 
 
-def compute_wald_intervals(cohorts: Estimates, site_indices: NDArray[np.intp]) -> Intervals:
-    """Combine estimates that are nearly normal. At least one cohort must have a finite variance."""
-    sites, estimates = pool_cohorts(cohorts, site_indices)
-    mean, margin, prediction_margin = combine_sites(estimates)
+def compute_wald_intervals(
+    cohorts: Estimates, site_indices: NDArray[np.intp], predicted_variances: Array | None = None
+) -> Intervals:
+    """Combine estimates that are nearly normal. At least one cohort must have a finite variance.
+
+    The weights come from `predicted_variances`, if given. Wrong ones cost only width.
+    """
+    sites, estimates = pool_cohorts(cohorts, site_indices, predicted_variances)
+    if predicted_variances is not None:
+        predicted = np.where(np.isfinite(cohorts.variances), predicted_variances, np.inf)
+        predicted_variances = pool_cohorts(cohorts._replace(variances=predicted), site_indices)[1].variances
+    mean, margin, prediction_margin = combine_sites(estimates, predicted_variances=predicted_variances)
     signs = np.array([0.0, -1.0, 1.0])
     return Intervals(
         sites,
@@ -57,7 +65,9 @@ def compute_wald_intervals(cohorts: Estimates, site_indices: NDArray[np.intp]) -
     )
 
 
-def pool_cohorts(cohorts: Estimates, site_indices: NDArray[np.intp]) -> tuple[NDArray[np.intp], Estimates]:
+def pool_cohorts(
+    cohorts: Estimates, site_indices: NDArray[np.intp], predicted_variances: Array | None = None
+) -> tuple[NDArray[np.intp], Estimates]:
     """Return the sites that have an estimate, and the inverse-variance mean of each one's cohorts.
 
     The cohort is the last axis of `cohorts`.
@@ -66,21 +76,28 @@ def pool_cohorts(cohorts: Estimates, site_indices: NDArray[np.intp]) -> tuple[ND
     sites = np.unique(site_indices[is_usable])
     membership = 1.0 * (site_indices[is_usable, None] == sites)
     values, variances, biases = (column[..., is_usable] for column in cohorts)
-    totals = (1 / variances) @ membership
-    means, mean_biases = ((column / variances) @ membership / totals for column in (values, biases))
-    return sites, Estimates(means, 1 / totals, mean_biases)
+    weights = 1 / (variances if predicted_variances is None else predicted_variances[is_usable])
+    totals = weights @ membership
+    means, mean_biases = ((column * weights) @ membership / totals for column in (values, biases))
+    return sites, Estimates(means, (weights * variances * weights) @ membership / totals**2, mean_biases)
 
 
-def combine_sites(sites: Estimates, max_between_variance: float = math.inf) -> Combination:
+def combine_sites(
+    sites: Estimates, max_between_variance: float = math.inf, predicted_variances: Array | None = None
+) -> Combination:
     """Paule-Mandel weights with the Hartung-Knapp interval, never narrower than the normal one."""
     values, variances, biases = sites
     count, between_variance = len(values), estimate_between_variance(values, variances, max_between_variance)
-    weights = 1 / (variances + between_variance)
-    mean, bias = (float(weights @ column / weights.sum()) for column in (values, biases))
-    variance = 1 / weights.sum()
+    weights = 1 / ((variances if predicted_variances is None else predicted_variances) + between_variance)
+    weights, totals = weights / weights.sum(), variances + between_variance
+    mean, bias, variance = (
+        float(weights @ values),
+        float(weights @ biases),
+        float(weights @ (weights * totals)),
+    )
     margin = NORMAL_QUANTILE * math.sqrt(variance)
     if count > 1:
-        dispersion = min(weights @ (values - mean) ** 2 / (count - 1), 1.0)
+        dispersion = min(np.sum((values - mean) ** 2 / totals) / (count - 1), 1.0)
         margin = max(margin, compute_t_quantile(count - 1) * math.sqrt(variance * dispersion))
     if count < _MIN_PREDICTION_SITE_COUNT:
         return Combination(mean, math.hypot(margin, bias), None)

@@ -3,10 +3,16 @@
 import math
 from collections.abc import Collection, Sequence
 
-from fedcausal.effects.results import AbsentSite, Interval, Measure
+from fedcausal.effects.results import AbsentSite, Effect, EffectSource, Interval, Measure
 from fedcausal.graph.pairs import isolate_name
-from fedcausal.graph.phrases import format_count, join_some_names
+from fedcausal.graph.phrases import format_count, join_names, join_some_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
+
+_SOURCE_SENTENCES: dict[EffectSource, str] = {
+    "fit": "From a fitted model.",
+    "family": "From a regression of the search.",
+    "moments": "From the sites' covariances.",
+}
 
 
 def choose_step(deviation: float) -> float:
@@ -19,18 +25,60 @@ def describe_correlation(x: Variable, y: Variable) -> str:
     return f"Correlation of {first} and {second}"
 
 
+def describe_difference(outcome: Variable) -> str:
+    return f"Difference in {isolate_name(outcome.name)}{', in levels,' if outcome.levels else ''}"
+
+
+def describe_level_outcome(measure: Measure, outcome: Variable, level: int, reference: int | None) -> str:
+    """Without `reference`, the level stands against all others, or an ordinal one against the lower ones."""
+    subject = _name_level(outcome, level) if reference is None else _name_levels(outcome, level, reference)
+    if outcome.type == "ordinal" and level < len(outcome.levels) - 1:
+        subject += " or higher"
+    return f"{measure.replace('_', ' ').capitalize()} of {subject}"
+
+
+def describe_exposure(exposure: Variable, levels: tuple[int, int] | None, step: float = 1.0) -> str:
+    """`levels` are the compared level and the reference. A numeric exposure has None."""
+    if levels:
+        return f"for {_name_levels(exposure, *levels)}"
+    unit = "level" if exposure.levels else "unit" if step == 1 else f"{step:g} units"
+    return f"per {unit} of {isolate_name(exposure.name)}"
+
+
 def describe_contrast(
     x: Variable, x_levels: tuple[int, int] | None, step: float, y: Variable, y_levels: tuple[int, int] | None
 ) -> str:
-    """A pair of levels is the compared level and the reference. A numeric variable has None."""
-    if y_levels:
-        outcome = f"Odds ratio of {_name_levels(y, *y_levels)}"
-    else:
-        outcome = f"Difference in {isolate_name(y.name)}{', in levels,' if y.levels else ''}"
-    if x_levels:
-        return f"{outcome} for {_name_levels(x, *x_levels)}"
-    unit = "level" if x.levels else "unit" if step == 1 else f"{step:g} units"
-    return f"{outcome} per {unit} of {isolate_name(x.name)}"
+    outcome = describe_level_outcome("odds_ratio", y, *y_levels) if y_levels else describe_difference(y)
+    return f"{outcome} {describe_exposure(x, x_levels, step)}"
+
+
+def describe_limits(variable: Variable, lower: float, upper: float) -> str:
+    """Return an empty string if the dictionary's bounds leave nothing to clip."""
+    if (lower, upper) == (variable.lower, variable.upper):
+        return ""
+    return (
+        f"Values of {isolate_name(variable.name)} are clipped to the range from {lower:.3g} to {upper:.3g}."
+    )
+
+
+def describe_effect(effect: Effect) -> str:
+    sentences = [describe_combination(effect.measure, effect.combined, effect.prediction, len(effect.sites))]
+    if effect.interaction_p_value is not None:
+        p_value = effect.interaction_p_value
+        sentences.append(f"Test of interaction: p {'< 0.0001' if p_value < 1e-4 else f'= {p_value:g}'}.")
+    if effect.e_value and effect.e_value.bound > 1:
+        sentences.append(
+            f"E-value {effect.e_value.estimate:g}, and {effect.e_value.bound:g} for the interval."
+        )
+    return " ".join([*sentences, _SOURCE_SENTENCES[effect.source]])
+
+
+def describe_calibration(calibrated: Interval, control_names: Sequence[str]) -> str:
+    return f"Calibrated by {join_some_names(control_names)}: {format_interval(calibrated)}."
+
+
+def describe_too_few_records(names: Sequence[str]) -> str:
+    return f"no site that allows evidence holds enough records of {join_names(names)} for their privacy noise"
 
 
 def format_interval(interval: Interval) -> str:

@@ -1,0 +1,119 @@
+"""A roster's cohorts with their released marginals, and which of them can answer a question."""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from fedcausal.effects import wording
+from fedcausal.effects.meta_analysis import Array
+from fedcausal.effects.results import AbsentSite
+from fedcausal.protocol.answers import AnswerKey, AnswerSource
+from fedcausal.protocol.dictionary import Dictionary, Subgroup
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.queries import MarginalQuery, Query
+from fedcausal.protocol.roster import Roster, RosterCohort
+from fedcausal.queries.family.features import FeatureTables
+from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+from fedcausal.queries.subgroups import find_selectors
+
+_MEAN_PROBABILITIES = (np.arange(1000) + 0.5) / 1000
+
+
+@dataclass(frozen=True, eq=False)
+class ReleasedCohort:
+    site: str
+    cohort: RosterCohort
+    dictionary: Dictionary
+    marginal_answer: Arrays
+
+    @cached_property
+    def all_marginals(self) -> list[Marginal]:
+        """For each of the cohort's variables, also those that the count gate suppresses."""
+        variables = list(map(self.dictionary.get_variable, self.cohort.variable_names))
+        return decode_marginals(variables, self.marginal_answer)
+
+    @cached_property
+    def tables(self) -> FeatureTables:
+        selectors = find_selectors(self.dictionary, self.cohort.variable_names)
+        return FeatureTables(self.all_marginals, float(self.marginal_answer["noise_factor"][0]), selectors)
+
+    def get_marginal(self, name: str) -> Marginal:
+        return self.tables.marginals[name]
+
+    def has_variables(self, names: Collection[str]) -> bool:
+        return all(name in self.tables.marginals for name in names)
+
+    def estimate_total(self, name: str) -> float:
+        """Return the sum of a continuous variable, or of a discrete one's level indices."""
+        marginal = self.get_marginal(name)
+        if marginal.variable.is_discrete:
+            return float(marginal.level_counts @ np.arange(len(marginal.level_counts)))
+        return float(marginal.get_quantiles(_MEAN_PROBABILITIES).mean() * marginal.observed_count)
+
+
+class Consortium:
+    """Reads no answer of `withheld_sites`, so no result depends on one."""
+
+    def __init__(self, roster: Roster, source: AnswerSource, withheld_sites: Collection[str] = ()) -> None:
+        self.roster, self.dictionary, self.source = roster, roster.dictionary, source
+        self._withheld_sites = withheld_sites
+        self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
+        self._site_variables = {site.name: site.variable_names for site in roster.sites}
+
+    @cached_property
+    def cohorts(self) -> list[ReleasedCohort]:
+        sites = [site for site in self.roster.sites if site.name not in self._withheld_sites]
+        pairs = [(site.name, cohort) for site in sites for cohort in site.cohorts]
+        keys = [AnswerKey(site, cohort.cohort_id, MarginalQuery()) for site, cohort in pairs]
+        answers = self.source.get_answers(keys) if keys else []
+        return [
+            ReleasedCohort(site, cohort, self.dictionary, answer)
+            for (site, cohort), answer in zip(pairs, answers, strict=True)
+        ]
+
+    def read_answers(self, cohorts: Sequence[ReleasedCohort], query: Query) -> list[Arrays]:
+        keys = [AnswerKey(item.site, item.cohort.cohort_id, query) for item in cohorts]
+        return self.source.get_answers(keys) if keys else []
+
+    def list_subgroups(self, name: str) -> list[Subgroup]:
+        """Return the variable's `applies_if`, its selector's, and so on, as far as a site can apply them."""
+        subgroup = self._subgroups.get(name)
+        if not subgroup or not any(
+            {name, subgroup.selector} <= item for item in self._site_variables.values()
+        ):
+            return []
+        return [subgroup, *self.list_subgroups(subgroup.selector)]
+
+    def list_needed_names(self, names: Sequence[str]) -> list[str]:
+        """Add the selectors. A cohort without one keeps whatever its export has outside the subgroup."""
+        selectors = (subgroup.selector for name in names for subgroup in self.list_subgroups(name))
+        return list(dict.fromkeys([*names, *selectors]))
+
+    def select_cohorts(self, names: Sequence[str]) -> list[ReleasedCohort]:
+        needed_names = self.list_needed_names(names)
+        return [cohort for cohort in self.cohorts if cohort.has_variables(needed_names)]
+
+    def iterate_absent_sites(
+        self, present_sites: Collection[str], names: Sequence[str]
+    ) -> Iterator[AbsentSite]:
+        """`names` start with the exposure and the outcome."""
+        needed_names = self.list_needed_names(names)
+        for site, held_names in self._site_variables.items():
+            if site not in present_sites:
+                lacking = [name for name in needed_names if name not in held_names]
+                yield wording.describe_absence(site, lacking, names[:2], site in self._withheld_sites)
+
+
+def pool_level_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
+    return np.sum([cohort.get_marginal(name).level_counts for cohort in cohorts], axis=0, dtype=np.float64)
+
+
+def collect_permitted_levels(dictionary: Dictionary, subgroups: Sequence[Subgroup]) -> Mapping[str, set[int]]:
+    """Return, for each selector, the indices of the levels that lie in all of `subgroups`."""
+    permitted: dict[str, set[int]] = {}
+    for subgroup in subgroups:
+        indices = set(map(dictionary.get_variable(subgroup.selector).levels.index, subgroup.levels))
+        permitted[subgroup.selector] = indices & permitted.get(subgroup.selector, indices)
+    return permitted

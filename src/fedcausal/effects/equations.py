@@ -1,0 +1,152 @@
+"""Each cohort's score equations, from a family's released sums, and the error of solving them in one step."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedcausal.effects.fit_records import Estimand, ModelCohort
+from fedcausal.effects.meta_analysis import Array, estimate_between_variance
+from fedcausal.effects.newton_step import ScoreEquations, Steps, compute_steps
+from fedcausal.effects.reporting import CohortEstimate, estimate_contrasts
+from fedcausal.effects.results import is_ratio
+from fedcausal.queries.family.answer import FamilySums
+
+# The prior deviation of a cohort's residual variance, relative to the pooled one.
+_DISPERSION_DEVIATION = 0.3
+_MIN_RESIDUAL_DEVIATION = 0.03
+# One Newton step errs by half the difference that the exposure makes to the mean squared change of the
+# predictor. This is the share of that mean which the allowance takes for the difference.
+_CURVATURE_SHARE = 0.5
+
+
+class CohortSums(NamedTuple):
+    cohort: ModelCohort
+    sums: FamilySums
+    # The coefficients at which `sums` were computed.
+    start: Array
+
+
+class PooledStep(NamedTuple):
+    """Each coefficient's random-effects mean. One that no cohort estimates has an infinite variance."""
+
+    means: Array
+    variances: Array
+    between_variances: Array
+
+
+class Solution(NamedTuple):
+    equations: list[ScoreEquations]
+    steps: Steps
+    # Of the steps.
+    pooled: PooledStep
+    # The cohorts' mean of `Steps.mean_products`.
+    mean_products: Array
+
+    def measure_step(self, step: Array) -> float:
+        """Return the root mean square of the change that `step` makes to the linear predictor."""
+        return math.sqrt(max(float(step @ self.mean_products @ step), 0.0))
+
+
+def build_equations(item: CohortSums, dispersion: float) -> ScoreEquations:
+    sums = item.sums
+    return ScoreEquations(
+        item.start,
+        sums.scores,
+        np.where(sums.is_released, sums.score_deviations**2, np.inf),
+        sums.information,
+        np.where(sums.is_pair_released, sums.information_deviations**2, np.inf),
+        np.array(item.cohort.scales),
+        dispersion,
+    )
+
+
+def estimate_dispersions(estimand: Estimand, items: Sequence[CohortSums]) -> Array:
+    """Return each cohort's ratio of the scores' variance to their information.
+
+    It is the residual variance of a linear model, and the overdispersion of a count. The model's own variance
+    of 1 is right for odds and hazards, and an upper bound for a risk ratio.
+    """
+    if estimand.measure not in ("slope", "risk_difference", "rate_ratio"):
+        return np.ones(len(items))
+    totals = np.array([max(item.sums.information[0, 0], item.cohort.scales[0] ** 2 / 10) for item in items])
+    values = np.array([item.sums.residual_square_sum for item in items]) / totals
+    variances = (np.array([item.sums.residual_square_deviation for item in items]) / totals) ** 2
+    # Without the covariates: the response's variance, over the variance function.
+    priors = np.array([item.cohort.response_deviation**2 for item in items])
+    least = priors * _MIN_RESIDUAL_DEVIATION**2
+    if estimand.measure == "rate_ratio":
+        priors, least = priors / [item.cohort.response_mean for item in items], np.ones(len(items))
+    weights = 1 / (variances / priors**2 + _DISPERSION_DEVIATION**2)
+    # The noise counts toward the larger variance, up to that without the covariates.
+    error = math.sqrt(weights**2 @ (variances / priors**2)) / weights.sum()
+    share = float(weights @ (values / priors) / weights.sum())
+    means = priors * max(share, min(max(share, 0.0) + error, 1.0))
+    prior_variances = (_DISPERSION_DEVIATION * means) ** 2 + least**2
+    return np.asarray(np.maximum(means + (values - means) / (1 + variances / prior_variances), least))
+
+
+def estimate_residual_deviation(items: Sequence[CohortSums], solution: Solution) -> float:
+    """Return a linear model's residual deviation after the pooled step, relative to the response's."""
+    weights = np.square([item.cohort.scales[0] for item in items])
+    total = np.average([item.cohort.response_deviation**2 for item in items], weights=weights)
+    residual = np.average([item.dispersion for item in solution.equations], weights=weights)
+    residual -= solution.measure_step(solution.pooled.means) ** 2
+    return math.sqrt(min(max(residual / total, 0.01), 1.0))
+
+
+def solve_equations(equations: list[ScoreEquations]) -> Solution:
+    steps = compute_steps(equations)
+    variances, predicted = (
+        np.einsum("cii->ic", item) for item in (steps.covariances, steps.predicted_covariances)
+    )
+    columns = zip(steps.steps.T, variances, predicted, steps.is_free.T, strict=True)
+    pooled = PooledStep(*np.transpose([_pool_coefficient(*column) for column in columns]))
+    weights = np.square([item.scales[0] for item in equations])
+    return Solution(equations, steps, pooled, np.average(steps.mean_products, axis=0, weights=weights))
+
+
+def _pool_coefficient(
+    values: Array, variances: Array, predicted_variances: Array, is_free: np.ndarray
+) -> tuple[float, float, float]:
+    if not is_free.any():
+        return 0.0, math.inf, 0.0
+    values, variances = values[is_free], variances[is_free]
+    between_variance = estimate_between_variance(values, variances)
+    weights = 1 / (predicted_variances[is_free] + between_variance)
+    weights /= weights.sum()
+    return float(weights @ values), float(weights**2 @ (variances + between_variance)), between_variance
+
+
+def measure_remaining_step(solution: Solution) -> float:
+    """Return the root mean square of the change that a cohort's predictor needs, without the noise."""
+    pooled, squares = solution.pooled, solution.mean_products.diagonal()
+    noise = squares @ np.where(np.isfinite(pooled.variances), pooled.variances, 0.0)
+    # Noise alone gives some estimates of the variance between cohorts that are above 0.
+    typical_variances = np.median(np.einsum("cii->ci", solution.steps.covariances), axis=0)
+    thresholds = typical_variances * 2 * math.sqrt(2 / max(len(solution.equations) - 1, 1))
+    between = squares @ np.maximum(pooled.between_variances - thresholds, 0.0)
+    return math.sqrt(max(solution.measure_step(pooled.means) ** 2 - noise, 0.0) + between)
+
+
+def list_estimates(
+    estimand: Estimand, items: Sequence[CohortSums], solution: Solution
+) -> list[CohortEstimate]:
+    """Return each cohort's contrasts, with an allowance for the curvature that one Newton step ignores."""
+    sizes, estimates = np.array([contrast.size for contrast in estimand.contrasts]), []
+    curvature = _CURVATURE_SHARE * measure_remaining_step(solution) ** 2 / 2
+    for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
+        estimate = estimate_contrasts(
+            item.cohort, item.sums.record_count, equations.start, solution.steps, row
+        )
+        if is_ratio(estimand.measure):
+            own_steps = np.array(
+                [
+                    sum(solution.pooled.means[i] * weight for i, weight in entries)
+                    for entries in item.cohort.contrasts
+                ]
+            )
+            estimate = estimate._replace(biases=sizes * curvature + own_steps**2 / (2 * sizes))
+        estimates.append(estimate)
+    return estimates

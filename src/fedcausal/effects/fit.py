@@ -1,0 +1,177 @@
+"""The rounds of a fit, as pure functions of its plan and the sites' answers.
+
+Cheap rounds take Newton steps from coefficients of 0, until a step is small. The last round takes the rest of
+the price, and only its answers enter the estimate. So a fit never costs more than its plan says.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedcausal.effects import equations
+from fedcausal.effects.equations import CohortSums, Solution
+from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
+from fedcausal.effects.meta_analysis import Array
+from fedcausal.effects.reporting import build_effects
+from fedcausal.effects.results import AbsentSite, is_ratio
+from fedcausal.protocol.answers import AnswerKey, AnswerSource
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.family_queries import FamilyQuery, Levels
+from fedcausal.queries.family.answer import decode_family_answer
+
+# Each cheap round's part of the price.
+CHEAP_ROUND_SHARE = 0.06
+MAX_CHEAP_ROUND_COUNT = 6
+# After a step of this size, in the predictor's units, the error is small enough for the last round.
+_MAX_FINAL_STEP = 0.25
+# In residual deviations. A linear step is exact but for the noise on the information, which multiplies it.
+_MAX_FINAL_LINEAR_STEP = 1.0
+# Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
+_MAX_STEP = 1.0
+_MAX_LOCAL_OFFSET = 0.5
+# A larger last step leaves an error that its allowance may not cover.
+MAX_REMAINING_STEP = 0.8
+
+
+def start_fit(plan: FitPlan) -> Fit:
+    starts = ((0.0,) * plan.family.size,) * len(plan.cohorts)
+    return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts),))
+
+
+def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:
+    """End the current round, and add the next one or the result.
+
+    `answers` has one entry for each cohort of the plan, which is None if the site did not answer.
+    """
+    plan = fit.plan
+    indices = tuple(index for index, answer in enumerate(answers) if answer is not None)
+    rounds = (*fit.rounds[:-1], replace(fit.rounds[-1], answered_indices=indices))
+    items = _decode_sums(plan, rounds[-1], answers)
+    if rounds[-1].is_last:
+        return Fit(plan, rounds, _build_result(plan, list(items.values()), indices))
+    if not items:
+        refusal = "no site released the first sums, because too few records have all of the variables"
+        return Fit(plan, rounds, FitResult(refusal=refusal))
+    return Fit(plan, (*rounds, _plan_next_round(plan, rounds, items)))
+
+
+def run_fit(plan: FitPlan, source: AnswerSource, report_round: Callable[[Fit], None] | None = None) -> Fit:
+    """Run all rounds against sites that always answer."""
+    fit = start_fit(plan)
+    while fit.result is None:
+        if report_round:
+            report_round(fit)
+        fit = advance_fit(fit, source.get_answers(fit.rounds[-1].list_keys(plan)))
+    return fit
+
+
+def read_round_answers(fit: Fit, round_index: int, source: AnswerSource) -> list[Arrays | None]:
+    """Return the stored answers of a round that has ended, as `advance_fit` takes them."""
+    fit_round = fit.rounds[round_index]
+    keys = fit_round.list_answered_keys(fit.plan)
+    answers = dict(zip(fit_round.answered_indices or (), source.get_answers(keys), strict=True))
+    return [answers.get(index) for index in range(len(fit.plan.cohorts))]
+
+
+def _decode_sums(
+    plan: FitPlan, fit_round: FitRound, answers: Sequence[Arrays | None]
+) -> dict[int, CohortSums]:
+    def decode_answer(index: int, key: AnswerKey, answer: Arrays | None) -> CohortSums | None:
+        assert isinstance(key.query, FamilyQuery)
+        sums = None if answer is None else decode_family_answer(key.query, answer)[0]
+        return (
+            CohortSums(plan.cohorts[index], sums, np.array(fit_round.coefficients[index])) if sums else None
+        )
+
+    items = map(decode_answer, range(len(answers)), fit_round.list_keys(plan), answers)
+    return {index: item for index, item in enumerate(items) if item}
+
+
+def _solve_round(plan: FitPlan, items: Sequence[CohortSums]) -> Solution:
+    dispersions = equations.estimate_dispersions(plan.estimand, items)
+    if plan.estimand.measure == "risk_difference":
+        dispersions *= _estimate_variance_ratio(plan, items)
+    return equations.solve_equations(list(map(equations.build_equations, items, dispersions)))
+
+
+def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> float:
+    """Return how much larger a risk's variance is among the exposed, whose records decide the error."""
+    indices = sorted({entries[0][0] for item in items for entries in item.cohort.contrasts if entries})
+    ratios = [1.0]
+    for index in indices:
+        # The regression of the response on this term alone, for an indicator, is the crude risk difference.
+        products = sum(item.sums.scores[index] + item.sums.information[index] @ item.start for item in items)
+        variance = sum(item.cohort.scales[index] ** 2 for item in items)
+        count = sum(item.cohort.scales[0] ** 2 for item in items)
+        risk, minority = plan.estimand.outcome_share, 0.5 - math.sqrt(max(0.25 - variance / count, 0.0))
+        for sign in (-1, 1):
+            group_risk = min(max(risk + sign * (1 - minority) * products / variance, 0.0), 1.0)
+            ratios.append(minority + (1 - minority) * group_risk * (1 - group_risk) / (risk * (1 - risk)))
+    return float(max(ratios))
+
+
+def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int, CohortSums]) -> FitRound:
+    solution = _solve_round(plan, list(items.values()))
+    pooled, starts = solution.pooled, np.array(rounds[-1].coefficients)
+    # Noise in a starting point costs as much as a missed step, and steep coefficients raise the next noise.
+    squares = pooled.means**2
+    step = pooled.means * squares / (squares + np.maximum(pooled.variances, 1e-300))
+    residual_deviation, is_linear = 1.0, not is_ratio(plan.estimand.measure)
+    if is_linear:
+        residual_deviation = equations.estimate_residual_deviation(list(items.values()), solution)
+        deviation = residual_deviation * np.median([cohort.response_deviation for cohort in plan.cohorts])
+        is_converged = solution.measure_step(step) < _MAX_FINAL_LINEAR_STEP * deviation
+    else:
+        # From 0, curves and products would approximate the link instead of the data.
+        if is_partial := len(rounds) == 1 and plan.family.size > 1 + plan.main_term_count:
+            step[1 + plan.main_term_count :] = 0
+        size = max(solution.measure_step(step), _measure_largest_change(plan, step) / 2)
+        step /= max(1.0, size / _MAX_STEP, _measure_largest_change(plan, step) / (1.5 * _MAX_STEP))
+        is_converged = size < _MAX_FINAL_STEP and not is_partial
+    starts += step
+    is_last = bool(is_converged) or len(rounds) == MAX_CHEAP_ROUND_COUNT
+    if is_last:
+        variances = np.einsum("cii->ci", solution.steps.covariances)
+        shares = pooled.between_variances / np.maximum(pooled.between_variances + variances, 1e-300)
+        offsets = shares * (solution.steps.steps - pooled.means) * solution.steps.is_free
+        starts[list(items)] += offsets if is_linear else offsets.clip(-_MAX_LOCAL_OFFSET, _MAX_LOCAL_OFFSET)
+    return FitRound(
+        share=round(1 - len(rounds) * CHEAP_ROUND_SHARE, 6) if is_last else CHEAP_ROUND_SHARE,
+        coefficients=tuple(map(tuple, (starts.round(6) + 0.0).tolist())),
+        residual_deviation=round(residual_deviation, 3),
+        is_last=is_last,
+    )
+
+
+def _measure_largest_change(plan: FitPlan, step: Array) -> float:
+    """Return the largest step of an indicator. A rare one hardly counts in the predictor's mean square."""
+    is_indicator = [
+        all(isinstance(item, Levels) and set(item.values) == {0, 1} for item in term)
+        for term in plan.family.terms
+    ]
+    return float(np.abs(step[1:] * is_indicator).max(initial=0.0))
+
+
+def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: Sequence[int]) -> FitResult:
+    if not items:
+        return FitResult(refusal="no site released the sums of the last round")
+    solution = _solve_round(plan, items)
+    step = equations.measure_remaining_step(solution)
+    if is_ratio(plan.estimand.measure) and step > MAX_REMAINING_STEP:
+        return FitResult(
+            refusal=f"the fit did not converge: its last step changes the linear predictor by {step:.2g}"
+        )
+    absent_sites = list(plan.absent_sites)
+    answered_sites = {plan.cohorts[index].site for index in answered_indices}
+    for site in set(plan.site_names) - {item.cohort.site for item in items}:
+        absent_sites.append(
+            AbsentSite(site, "too_noisy", "has too few complete records")
+            if site in answered_sites
+            else AbsentSite(site, "no_answer", "did not answer the fit")
+        )
+    estimates = equations.list_estimates(plan.estimand, items, solution)
+    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit")):
+        return FitResult(effects)
+    return FitResult(refusal="no site released the sums of the exposure")

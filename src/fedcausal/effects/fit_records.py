@@ -1,0 +1,162 @@
+"""What is stored about a fit: its plan, the starting point of each round, and its result."""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion, Measure
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.family_queries import Family, build_family_query
+from fedcausal.protocol.roster import Roster
+
+# Increment when the same answers can give another round or result.
+FIT_CODE_VERSION = 1
+
+
+class FitBudget(msgspec.Struct, frozen=True):
+    """A site's allowance for the fits on one year's exports."""
+
+    allowance: Price
+    remaining: Price
+
+    @property
+    def remaining_share(self) -> float:
+        if not (self.allowance.rho and self.allowance.floor_share):
+            return 0.0
+        return min(
+            self.remaining.rho / self.allowance.rho, self.remaining.floor_share / self.allowance.floor_share
+        )
+
+
+class Contrast(msgspec.Struct, frozen=True):
+    """One reported effect. Each cohort expresses it as a weighted sum of its coefficients."""
+
+    title: str
+    # As `Effect.contrast`.
+    label: str
+    # The exposure's difference, in standard deviations of a numeric one. It is 1 for two levels.
+    size: float = 1.0
+    # With `by`: the index of the same contrast in the first of its levels.
+    reference_index: int | None = None
+
+
+class Estimand(msgspec.Struct, frozen=True):
+    question: EffectQuestion
+    measure: Measure
+    contrasts: tuple[Contrast, ...]
+    # The share of the records with the outcome, for the E-value.
+    outcome_share: float = 0.0
+    # Sentences about the model, which follow each estimate.
+    notes: tuple[str, ...] = ()
+
+
+class ModelCohort(msgspec.Struct, frozen=True):
+    """What one cohort's released marginals say about a model."""
+
+    site: str
+    cohort_id: str
+    # For each coefficient: the predicted root of its information. It is 0 for a constant term.
+    scales: tuple[float, ...]
+    # For each contrast: its nonzero weights, as a coefficient's index and a value. Empty if it has none here.
+    contrasts: tuple[tuple[tuple[int, float], ...], ...]
+    response_deviation: float
+    response_mean: float
+    # As in `SiteInterval`.
+    event_count: float | None = None
+    person_time: float | None = None
+
+
+class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything about a fit that is fixed before its first charge."""
+
+    estimand: Estimand
+    # Which of the question's models this is: a categorical outcome has one for each level but the reference.
+    model_index: int
+    model_count: int
+    # Without coefficients. Its first `main_term_count` terms are the exposure and the covariates themselves.
+    family: Family
+    main_term_count: int
+    cohorts: tuple[ModelCohort, ...]
+    # For each cohort: the price of all rounds, which is `share` of its site's yearly allowance.
+    prices: tuple[Price, ...]
+    share: float
+    absent_sites: tuple[AbsentSite, ...]
+    # Of the most precise contrast: half the interval's width, on the scale of the link, and its ratio to the
+    # width without privacy noise. Both assume that the sites have equal effects.
+    predicted_margin: float
+    predicted_width_ratio: float
+    code_version: int = FIT_CODE_VERSION
+
+    @property
+    def fit_id(self) -> str:
+        cohorts = [(cohort.site, cohort.cohort_id) for cohort in self.cohorts]
+        content = self.estimand.question, self.model_index, cohorts, self.share, self.code_version
+        return compute_digest(encode_canonical(content))[:16]
+
+    @property
+    def site_names(self) -> list[str]:
+        return sorted({cohort.site for cohort in self.cohorts})
+
+    def applies_to(self, roster: Roster) -> bool:
+        """A fit outlasts added cohorts and sites, but not the replacement of a cohort that it read."""
+        cohorts = {(site.name, cohort.cohort_id) for site in roster.sites for cohort in site.cohorts}
+        return all((cohort.site, cohort.cohort_id) in cohorts for cohort in self.cohorts)
+
+
+class FitRound(msgspec.Struct, frozen=True, kw_only=True):
+    # Of `FitPlan.prices`.
+    share: float
+    # For each cohort of the plan.
+    coefficients: tuple[tuple[float, ...], ...]
+    residual_deviation: float = 1.0
+    is_last: bool = False
+    # The cohorts whose answers count. None until the round has ended.
+    answered_indices: tuple[int, ...] | None = None
+
+    def list_keys(self, plan: FitPlan) -> list[AnswerKey]:
+        """Return the query of each cohort of the plan."""
+        family = replace(plan.family, residual_deviation=self.residual_deviation)
+        return [
+            AnswerKey(
+                cohort.site,
+                cohort.cohort_id,
+                build_family_query([replace(family, coefficients=start)], "fit", price.scale_by(self.share)),
+            )
+            for cohort, price, start in zip(plan.cohorts, plan.prices, self.coefficients, strict=True)
+        ]
+
+    def list_answered_keys(self, plan: FitPlan) -> list[AnswerKey]:
+        keys = self.list_keys(plan)
+        return [keys[index] for index in self.answered_indices or ()]
+
+
+class FitResult(msgspec.Struct, frozen=True):
+    effects: tuple[Effect, ...] = ()
+    # Why there is no effect.
+    refusal: str = ""
+
+
+class Fit(msgspec.Struct, frozen=True):
+    plan: FitPlan
+    rounds: tuple[FitRound, ...]
+    # None while the last of `rounds` has not ended.
+    result: FitResult | None = None
+
+    def iterate_answered_keys(self) -> Iterator[AnswerKey]:
+        for fit_round in self.rounds:
+            yield from fit_round.list_answered_keys(self.plan)
+
+
+def encode_fit(fit: Fit) -> bytes:
+    return encode_canonical(fit)
+
+
+def decode_fit(content: bytes | memoryview) -> Fit:
+    try:
+        return msgspec.json.decode(content, type=Fit)
+    except msgspec.DecodeError as error:
+        raise InputError(f"malformed fit: {error}") from error

@@ -1,0 +1,163 @@
+"""Turns the cohorts' Newton steps into effects, by site and combined."""
+
+import math
+from collections.abc import Iterator, Sequence
+from statistics import NormalDist
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedcausal.effects import wording
+from fedcausal.effects.fit_records import Estimand, ModelCohort
+from fedcausal.effects.meta_analysis import (
+    NORMAL_QUANTILE,
+    Array,
+    Estimates,
+    Intervals,
+    compute_wald_intervals,
+)
+from fedcausal.effects.newton_step import Steps
+from fedcausal.effects.results import (
+    AbsentSite,
+    Effect,
+    EffectSource,
+    Interval,
+    Measure,
+    SiteInterval,
+    is_ratio,
+)
+from fedcausal.effects.sensitivity import compute_e_value
+
+
+class CohortEstimate(NamedTuple):
+    """One cohort's contrasts. One that it cannot estimate has an infinite variance."""
+
+    cohort: ModelCohort
+    record_count: float
+    values: Array
+    covariances: Array
+    predicted_covariances: Array
+    is_usable: np.ndarray
+    # The allowance for the error of one Newton step.
+    biases: Array
+
+
+def estimate_contrasts(
+    cohort: ModelCohort, record_count: float, start: Array, steps: Steps, row: int
+) -> CohortEstimate:
+    """`row` is the cohort's in `steps`. The result has no allowance for bias yet."""
+    weights = np.zeros((len(cohort.contrasts), len(start)))
+    for contrast_index, entries in enumerate(cohort.contrasts):
+        for index, weight in entries:
+            weights[contrast_index, index] = weight
+    covariances, predicted = (
+        weights @ matrices[row] @ weights.T for matrices in (steps.covariances, steps.predicted_covariances)
+    )
+    is_usable = weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1)
+    values = weights @ (start + steps.steps[row])
+    return CohortEstimate(cohort, record_count, values, covariances, predicted, is_usable, 0 * values)
+
+
+def combine_contrast(estimates: Sequence[CohortEstimate], weights: Array) -> Intervals | None:
+    """Combine one weighted sum of the contrasts. Its site indices count the sorted names of the sites."""
+    is_usable = np.array([item.is_usable[weights != 0].all() for item in estimates])
+    if not is_usable.any():
+        return None
+    values, biases, variances, predicted = np.transpose(
+        [
+            (
+                weights @ item.values,
+                np.abs(weights) @ item.biases / np.abs(weights).sum(),
+                weights @ item.covariances @ weights,
+                weights @ item.predicted_covariances @ weights,
+            )
+            for item in estimates
+        ]
+    )
+    site_indices = np.unique([item.cohort.site for item in estimates], return_inverse=True)[1]
+    cohorts = Estimates(values, np.where(is_usable, variances, np.inf), biases)
+    return compute_wald_intervals(cohorts, site_indices, predicted)
+
+
+def build_effects(
+    estimand: Estimand,
+    estimates: Sequence[CohortEstimate],
+    absent_sites: Sequence[AbsentSite],
+    source: EffectSource,
+) -> Iterator[Effect]:
+    """Yield the contrasts that some cohort estimates. `absent_sites` are those without any of `estimates`."""
+    question, names = estimand.question, sorted({item.cohort.site for item in estimates})
+    p_value = _test_interaction(estimand, estimates)
+    for index, contrast in enumerate(estimand.contrasts):
+        if not (intervals := combine_contrast(estimates, np.eye(len(estimand.contrasts))[index])):
+            continue
+        rows = [
+            _build_site_row(
+                estimand.measure,
+                bounds,
+                [item for item in estimates if item.cohort.site == names[site] and item.is_usable[index]],
+            )
+            for site, bounds in zip(intervals.site_indices.tolist(), intervals.sites, strict=True)
+        ]
+        silent_sites = set(names) - {row.site for row in rows}
+        absent = [*absent_sites, *(wording.describe_absence(site, (), (), False) for site in silent_sites)]
+        effect = Effect(
+            measure=estimand.measure,
+            exposure=question.exposure,
+            outcome=question.outcome,
+            title=contrast.title,
+            given=question.given,
+            sites=tuple(rows),
+            absent_sites=tuple(sorted(absent, key=lambda item: item.site)),
+            combined=Interval(*convert_bounds(estimand.measure, intervals.combined)),
+            prediction=None
+            if intervals.prediction is None
+            else Interval(*convert_bounds(estimand.measure, intervals.prediction)),
+            sentence="",
+            source=source,
+            contrast=contrast.label,
+            interaction_p_value=p_value,
+        )
+        yield complete_effect(effect, estimand.outcome_share, estimand.notes)
+
+
+def complete_effect(effect: Effect, outcome_share: float, notes: Sequence[str] = ()) -> Effect:
+    """Add the E-value and the sentence."""
+    effect = replace(effect, e_value=compute_e_value(effect.measure, effect.combined, outcome_share))
+    return replace(effect, sentence=" ".join([wording.describe_effect(effect), *notes]))
+
+
+def convert_bounds(measure: Measure, bounds: Array) -> tuple[float, float, float]:
+    """Return an estimate with its lower and upper bound, on the scale of `measure`."""
+    if is_ratio(measure):
+        bounds = np.exp(np.where(np.isinf(bounds), bounds, bounds.clip(-700, 700)))
+    elif measure in ("correlation", "risk_difference"):
+        bounds = bounds.clip(-1, 1)
+    estimate, lower, upper = (float(f"{value:.5g}") for value in bounds.tolist())
+    return estimate, lower, upper
+
+
+def _build_site_row(measure: Measure, bounds: Array, estimates: Sequence[CohortEstimate]) -> SiteInterval:
+    def sum_totals(values: Sequence[float | None]) -> float | None:
+        return None if None in values else float(f"{sum(filter(None, values)):.4g}")
+
+    return SiteInterval(
+        *convert_bounds(measure, bounds),
+        estimates[0].cohort.site,
+        max(round(sum(item.record_count for item in estimates)), 0),
+        sum_totals([item.cohort.event_count for item in estimates]),
+        sum_totals([item.cohort.person_time for item in estimates]),
+    )
+
+
+def _test_interaction(estimand: Estimand, estimates: Sequence[CohortEstimate]) -> float | None:
+    """Compare each level of `by` with the first, within each site, and apply Bonferroni's correction."""
+    identity, p_values = np.eye(len(estimand.contrasts)), []
+    for index, contrast in enumerate(estimand.contrasts):
+        if contrast.reference_index is not None and (
+            intervals := combine_contrast(estimates, identity[index] - identity[contrast.reference_index])
+        ):
+            mean, _, upper = intervals.combined.tolist()
+            p_values.append(2 * NormalDist().cdf(-NORMAL_QUANTILE * math.fabs(mean) / (upper - mean)))
+    return float(f"{min(len(p_values) * min(p_values), 1.0):.2g}") if p_values else None

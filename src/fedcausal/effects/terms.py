@@ -1,0 +1,119 @@
+"""The terms of a fit: indicators, curves and products, in the order of their importance."""
+
+from collections.abc import Mapping, Sequence
+from itertools import combinations, product
+
+import numpy as np
+
+from fedcausal.effects.cohorts import ReleasedCohort, pool_level_counts
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Spline, Term
+from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
+
+# A line in recorded units reaches this many times the distance from the median to the outer quantiles.
+_RANGE_RATIO = 1.5
+_RANGE_PROBABILITIES = np.array([QUANTILE_PROBABILITIES[0], 0.5, QUANTILE_PROBABILITIES[-1]])
+_DEVIATION_PROBABILITIES = (np.arange(200) + 0.5) / 200
+# Polynomials up to this degree precede the products of two covariates.
+_EARLY_DEGREE = 3
+# An ordinal covariate with more levels has polynomials in place of indicators.
+_MAX_INDICATOR_COUNT = 12
+
+
+def build_indicator(variable: Variable, levels: Sequence[int]) -> Levels:
+    return Levels(variable.name, tuple(float(index in levels) for index in range(len(variable.levels))))
+
+
+def rank_levels(
+    cohorts: Sequence[ReleasedCohort], variable: Variable, permitted: Mapping[str, set[int]]
+) -> list[int]:
+    """Return the released levels within the subgroup. The reference is first: of two the first, else the mode."""
+    counts = pool_level_counts(cohorts, variable.name)
+    order = range(2) if len(counts) == 2 else np.argsort(-counts, kind="stable").tolist()
+    return [level for level in order if counts[level] and level in permitted.get(variable.name, [level])]
+
+
+def build_line(cohorts: Sequence[ReleasedCohort], variable: Variable) -> Feature:
+    """Return a numeric variable in its own units, or an ordinal one in levels. It is clipped far out."""
+    if variable.is_discrete:
+        return Levels(variable.name, tuple(map(float, range(len(variable.levels)))))
+    marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
+    lowest, medians, highest = np.transpose([item.get_quantiles(_RANGE_PROBABILITIES) for item in marginals])
+    weights = [item.observed_count for item in marginals]
+    below, above = _RANGE_RATIO * np.quantile(
+        [medians - lowest, highest - medians], 0.75, axis=1, weights=weights, method="inverted_cdf"
+    )
+    lower = max(medians.min() - below, -np.inf if variable.lower is None else variable.lower)
+    upper = min(medians.max() + above, np.inf if variable.upper is None else variable.upper)
+    upper = max(upper, lower + 1e-6 * max(abs(lower), 1))
+    # The values start at 0 and end at 1, which keeps any unit within the limits of a query.
+    return Spline(variable.name, (float(lower), float(upper)), (0.0, 1.0))
+
+
+def get_line_unit(line: Feature) -> float:
+    """Return the recorded units that one unit of `build_line`'s feature stands for."""
+    return line.knots[1] - line.knots[0] if isinstance(line, Spline) else 1.0
+
+
+def estimate_deviation(cohorts: Sequence[ReleasedCohort], variable: Variable) -> float:
+    """Return the median cohort's standard deviation, in recorded units or levels."""
+    marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
+    if variable.is_discrete:
+        levels = np.arange(len(variable.levels))
+        variances = [float(np.cov(levels, aweights=item.level_counts, ddof=0)) for item in marginals]
+    else:
+        variances = [float(item.get_quantiles(_DEVIATION_PROBABILITIES).var()) for item in marginals]
+    return max(float(np.sqrt(np.median(variances))), 1e-30)
+
+
+def list_covariate_features(
+    cohorts: Sequence[ReleasedCohort], variable: Variable, permitted: Mapping[str, set[int]]
+) -> tuple[list[Feature], list[Feature]]:
+    """Return the features that every fit needs, and the further polynomials, by ascending degree."""
+    if not variable.is_discrete:
+        curves = [Curve(variable.name, (0.0,) * degree + (1.0,)) for degree in range(CURVE_BASIS_SIZE)]
+        return [*curves[:1]], [*curves[1:]]
+    levels = rank_levels(cohorts, variable, permitted)
+    if variable.type != "ordinal" or len(levels) <= _MAX_INDICATOR_COUNT:
+        return [build_indicator(variable, [level]) for level in levels[1:]], []
+    counts = pool_level_counts(cohorts, variable.name)
+    positions = np.arange(len(counts)).clip(min(levels), max(levels)) - min(levels)
+    basis = np.polynomial.legendre.legvander(2 * positions / positions.max() - 1, CURVE_BASIS_SIZE)
+    weights = np.sqrt([counts[level] / counts.sum() * (level in levels) for level in range(len(counts))])
+    triangle = np.linalg.qr(basis * weights[:, None], mode="r")
+    values = (basis @ np.linalg.inv(triangle) * np.sign(triangle.diagonal())).T[1:].round(4).clip(-10, 10)
+    polynomials = [Levels(variable.name, tuple(row)) for row in values.tolist()]
+    return [*polynomials[:1]], [*polynomials[1:]]
+
+
+def list_further_terms(
+    features: Mapping[str, tuple[list[Feature], list[Feature]]], nested_pairs: set[frozenset[str]]
+) -> list[Term]:
+    """Return the covariates' curves and products. `features` has the strongest confounders first.
+
+    A variable is 0 outside its subgroup, so its product with its selector, in `nested_pairs`, repeats it.
+    """
+
+    def list_curves(degrees: range) -> list[Term]:
+        return [
+            (further[degree - 2],)
+            for degree in degrees
+            for _, further in features.values()
+            if degree - 2 < len(further)
+        ]
+
+    ranks = {name: rank for rank, name in enumerate(features, 1)}
+    # A product is ranked by its variables, and by how rare their levels are.
+    products = [
+        (ranks[first] * ranks[second] * left_rank * right_rank, (left, right))
+        for first, second in combinations(features, 2)
+        if frozenset((first, second)) not in nested_pairs
+        for (left_rank, left), (right_rank, right) in product(
+            enumerate(features[first][0], 1), enumerate(features[second][0], 1)
+        )
+    ]
+    return [
+        *list_curves(range(2, _EARLY_DEGREE + 1)),
+        *(term for _, term in sorted(products, key=lambda item: item[0])),
+        *list_curves(range(_EARLY_DEGREE + 1, CURVE_BASIS_SIZE + 1)),
+    ]
