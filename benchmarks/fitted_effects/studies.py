@@ -14,24 +14,22 @@ from scipy.linalg import block_diag
 from scipy.optimize import brentq
 from scipy.special import expit, logit
 
-from experiments.fitted_effects.sites import FitSite
+from fedcausal.effects.cohorts import Consortium
+from fedcausal.effects.meta_analysis import Array as Floats
 from fedcausal.effects.meta_analysis import Combination, Estimates, combine_sites
+from fedcausal.effects.results import EffectQuestion
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
-from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, build_dictionary
-from fedcausal.protocol.family_queries import Curve, Family, Levels, Spline
-from fedcausal.protocol.queries import MarginalQuery
 from fedcausal.protocol.roster import NoisePlan
-from fedcausal.queries.family.answer import Floats
-from fedcausal.queries.family.person_time import build_rate_family
 from fedcausal.simulation.reference import PooledSites
 
+QUESTION = EffectQuestion("drug", "outcome", ("age", "disease", "male"))
 SETTINGS = ("plain", "null", "interaction", "subgroup", "missing", "site_confounding", "site_effects")
 _AGE, _MALE, _DISEASE, _DRUG = np.array(list(product(range(26, 90), (0, 1), (0, 1), (0, 1)))).T
 _SCORE = (_AGE - 58) / 14
 # The columns of the true model. The treatment is first, and the intercept last.
 _DESIGN = np.column_stack([_DRUG, _SCORE, _SCORE**2, _MALE, _DISEASE, _SCORE * _DISEASE, np.ones(len(_AGE))])
-_HORIZON, _RESPONSE_LIMITS = 5.0, (-8.0, 10.0)
+_HORIZON = 5.0
 
 
 @dataclass(frozen=True)
@@ -60,25 +58,29 @@ class PatternTotals(NamedTuple):
     sizes: Floats
 
 
-def build_family(case: Case) -> Family:
-    """Return the analyst's model: a cubic curve of age, and its product with the disease."""
-    curves = [(Curve("age", (0.0,) * degree + (1.0,)),) for degree in range(3)]
-    terms = ((Levels("drug"),), *curves, (Levels("disease"),), (Curve("age"), Levels("disease")))
-    if case.setting != "subgroup":
-        terms += ((Levels("male"),),)
-    if case.link == "log":
-        return build_rate_family(FollowUp("outcome", "years", _HORIZON), terms)
-    if case.link == "identity":
-        return Family(Spline("outcome", _RESPONSE_LIMITS, _RESPONSE_LIMITS), terms)
-    return Family(Levels("outcome"), terms, "logit")
-
-
-def generate_study(case: Case) -> tuple[list[FitSite], list[PatternTotals]]:
+def generate_study(case: Case) -> tuple[Consortium, list[PatternTotals]]:
     pairs = [_generate_site(case, index) for index in range(case.site_count)]
-    return [site for site, _ in pairs], [totals for _, totals in pairs]
+    variables = [
+        Variable(name, "binary", ("0", "1")) if values.dtype == np.uint8 else Variable(name, "continuous")
+        for name, values in pairs[0][0].items()
+        if name != "years"
+    ]
+    # Either end can define the subgroup. The export has values of it in all records.
+    restricted_name = ("outcome", "drug")[case.seed % 2]
+    dictionary = build_dictionary(
+        variables,
+        subgroups=[Subgroup(restricted_name, "male", ("1",))] * (case.setting == "subgroup"),
+        follow_ups=[FollowUp("outcome", "years", _HORIZON)] * (case.link == "log"),
+    )
+    # Each marginal gets about the noise that it has among 120 variables, at the quarterly or yearly price.
+    rho = 0.03125 if case.row_count >= 800_000 else 0.125
+    noise_plan = NoisePlan(rho * len(variables) / 120, floor_share=5 * rho)
+    tables = {f"site_{index:02}": MemoryTable(columns) for index, (columns, _) in enumerate(pairs)}
+    sites = PooledSites(dictionary, tables, case.seed, noise_plan, thread_count=1)
+    return Consortium(sites.build_roster()[0], sites), [totals for _, totals in pairs]
 
 
-def _generate_site(case: Case, site_index: int) -> tuple[FitSite, PatternTotals]:
+def _generate_site(case: Case, site_index: int) -> tuple[dict[str, np.ndarray], PatternTotals]:
     generator = np.random.default_rng([case.seed, site_index])
     shares, predictor = _draw_population(case, generator)
     row_count = round(
@@ -102,30 +104,18 @@ def _generate_site(case: Case, site_index: int) -> tuple[FitSite, PatternTotals]
         censoring_times = generator.uniform(0, _HORIZON / (1 + columns["drug"]))
         columns["outcome"] = (event_times < censoring_times).astype(np.uint8)
         columns["years"] = np.minimum(event_times, censoring_times).astype(np.float32)
-    is_complete, subgroups = np.ones(row_count, np.bool_), []
+    is_complete = np.ones(row_count, np.bool_)
     if case.setting == "subgroup":
-        is_complete, subgroups = columns["male"] == 1, [Subgroup("outcome", "male", ("1",))]
+        is_complete = columns["male"] == 1
     elif case.setting == "missing":
         is_complete = draw_flags(0.4 + 0.7 * _SCORE + 0.8 * _DISEASE + 0.5 * _DRUG + generator.normal(0, 0.5))
-    column = columns["outcome" if subgroups else "disease"]
-    column[~is_complete] = MISSING_CODE if column.dtype == np.uint8 else np.nan
-
-    variables = [
-        Variable(name, "binary", ("0", "1")) if values.dtype == np.uint8 else Variable(name, "continuous")
-        for name, values in columns.items()
-    ]
-    dictionary, table = build_dictionary(variables, subgroups=subgroups), MemoryTable(columns)
-    # Each marginal gets about the noise that it has among 120 variables, at the quarterly or yearly price.
-    noise_plan = NoisePlan(search_rho=(0.03125 if case.row_count >= 800_000 else 0.125) * len(columns) / 120)
-    source = PooledSites(dictionary, {"site": table}, case.seed, noise_plan, thread_count=1)
-    [marginal_answer] = source.get_answers([AnswerKey("site", "", MarginalQuery())])
+        columns["disease"][~is_complete] = MISSING_CODE
     patterns = np.repeat(np.arange(len(counts)), counts)
     totals = (
         np.bincount(patterns, np.where(is_complete, values, 0.0), len(counts))
         for values in (columns["outcome"], columns.get("years", 1.0))
     )
-    secret = f"{case.seed} {site_index}".encode()
-    return FitSite(dictionary, table, marginal_answer, secret), PatternTotals(*totals)
+    return columns, PatternTotals(*totals)
 
 
 def _draw_population(case: Case, generator: np.random.Generator) -> tuple[Floats, Floats]:
@@ -146,6 +136,9 @@ def _draw_population(case: Case, generator: np.random.Generator) -> tuple[Floats
     shares *= expit((2 * _DRUG - 1) * add_intercept(propensity, case.treated_share))
     effect = case.true_effect + generator.normal(0, 0.1) * (case.setting == "site_effects")
     predictor = _DESIGN @ [effect, 0.5, 0.1, 0.3, 0.7 + shift, product_effect, 0]
+    if case.setting == "subgroup":
+        # Outside the subgroup, the drug and the confounders act differently.
+        predictor = np.where(_MALE, predictor, _DESIGN @ [0.5, -0.2, 0, 0, 0, 0, 0.3])
     if case.link != "identity":
         predictor = add_intercept(predictor, case.outcome_share)
     return shares / shares.sum(), predictor
