@@ -1,5 +1,6 @@
 """A roster's cohorts with their released marginals, and which of them can answer a question."""
 
+import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -7,6 +8,7 @@ from functools import cached_property
 import numpy as np
 
 from fedcausal.effects import wording
+from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.results import AbsentSite
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
@@ -15,10 +17,9 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.queries.family.features import FeatureTables
-from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+from fedcausal.queries.family.models import Model
+from fedcausal.queries.marginal.answer import Marginal, decode_marginals, decode_time_marginals
 from fedcausal.queries.subgroups import find_selectors
-
-_MEAN_PROBABILITIES = (np.arange(1000) + 0.5) / 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,20 +38,16 @@ class ReleasedCohort:
     @cached_property
     def tables(self) -> FeatureTables:
         selectors = find_selectors(self.dictionary, self.cohort.variable_names)
-        return FeatureTables(self.all_marginals, float(self.marginal_answer["noise_factor"][0]), selectors)
+        times = decode_time_marginals(self.dictionary, self.cohort.variable_names, self.marginal_answer)
+        return FeatureTables(
+            self.all_marginals, float(self.marginal_answer["noise_factor"][0]), selectors, times
+        )
 
     def get_marginal(self, name: str) -> Marginal:
         return self.tables.marginals[name]
 
     def has_variables(self, names: Collection[str]) -> bool:
         return all(name in self.tables.marginals for name in names)
-
-    def estimate_total(self, name: str) -> float:
-        """Return the sum of a continuous variable, or of a discrete one's level indices."""
-        marginal = self.get_marginal(name)
-        if marginal.variable.is_discrete:
-            return float(marginal.level_counts @ np.arange(len(marginal.level_counts)))
-        return float(marginal.get_quantiles(_MEAN_PROBABILITIES).mean() * marginal.observed_count)
 
 
 class Consortium:
@@ -117,3 +114,32 @@ def collect_permitted_levels(dictionary: Dictionary, subgroups: Sequence[Subgrou
         indices = set(map(dictionary.get_variable(subgroup.selector).levels.index, subgroup.levels))
         permitted[subgroup.selector] = indices & permitted.get(subgroup.selector, indices)
     return permitted
+
+
+def predict_scales(cohort: ReleasedCohort, model: Model) -> Array:
+    """Return the root of each diagonal information entry, as the released marginals predict it."""
+    marginal = cohort.get_marginal(model.family.response.variable)
+    total = (marginal.observed_count + marginal.missing_count) * model.complete_share * model.mean_variance
+    scales = np.zeros(model.family.size)
+    for term in model.terms:
+        scales[term.index] = term.deviation * math.sqrt(term.observed_share * total)
+    return scales
+
+
+def describe_cohort(
+    cohort: ReleasedCohort,
+    model: Model,
+    scales: Array,
+    contrasts: tuple[tuple[tuple[int, float], ...], ...],
+) -> ModelCohort:
+    marginal = cohort.get_marginal(model.response.variable)
+    means = (marginal.outcome_mean, marginal.time_mean) if model.exposure else ()
+    return ModelCohort(
+        cohort.site,
+        cohort.cohort.cohort_id,
+        tuple(scales.tolist()),
+        contrasts,
+        model.response.deviation,
+        model.response.mean,
+        *(mean * marginal.observed_count for mean in means),
+    )

@@ -1,4 +1,4 @@
-"""The covariance of an exposure and a binary outcome as a function of their crude log odds ratio.
+"""The covariance of an exposure and a binary outcome as a function of their log odds ratio.
 
 Both marginal distributions are fixed, so the function increases between two finite limits. The last axis of
 a log odds ratio is the cohort.
@@ -26,11 +26,6 @@ class Prediction(NamedTuple):
     derivatives: Array
     # Its derivatives by the shares of the exposure's and the outcome's level, in a further last axis.
     share_sensitivities: Array
-
-
-def compute_log_odds_ratios(cells: Array) -> Array:
-    """The last two axes of `cells` are a 2 x 2 table."""
-    return np.asarray((_CELL_SIGNS * np.log(np.maximum(cells, _MIN_SHARE))).sum(axis=(-2, -1)))
 
 
 def predict_table_covariances(cells: Array, log_odds_ratios: Array) -> Prediction:
@@ -85,16 +80,3 @@ def predict_logistic_covariances(
         totals * deviations**2 * information,
         np.stack([np.zeros_like(centers), deviations * centers], axis=-1),
     )
-
-
-def fit_logistic_slopes(
-    scale: NumericScale, outcome_shares: Array, deviations: Array, observed: Array
-) -> Array:
-    """Return the slopes that predict the covariances `observed`, or NaN where no finite one does."""
-
-    def compute_steps(slopes: Array) -> tuple[Array, Array]:
-        prediction = predict_logistic_covariances(scale, outcome_shares, deviations, observed, slopes)
-        return prediction.residuals / prediction.derivatives, 1e-6 / deviations
-
-    slopes = find_roots(compute_steps, np.zeros_like(observed), 2 * MAX_STANDARDIZED_SLOPE / deviations)
-    return np.where(np.abs(slopes) * deviations < MAX_STANDARDIZED_SLOPE, slopes, np.nan)

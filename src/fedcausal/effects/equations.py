@@ -19,6 +19,8 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 # One Newton step errs by half the difference that the exposure makes to the mean squared change of the
 # predictor. This is the share of that mean which the allowance takes for the difference.
 _CURVATURE_SHARE = 0.5
+# A larger change of the predictor leaves an error that this allowance may not cover.
+MAX_REMAINING_STEP = 0.8
 
 
 class CohortSums(NamedTuple):
@@ -131,11 +133,14 @@ def measure_remaining_step(solution: Solution) -> float:
 
 
 def list_estimates(
-    estimand: Estimand, items: Sequence[CohortSums], solution: Solution
+    estimand: Estimand, items: Sequence[CohortSums], solution: Solution, removed_square: float = 0.0
 ) -> list[CohortEstimate]:
-    """Return each cohort's contrasts, with an allowance for the curvature that one Newton step ignores."""
+    """Return each cohort's contrasts, with an allowance for the curvature that one Newton step ignores.
+
+    `removed_square` is the mean square of a part of the predictor that the equations no longer have.
+    """
     sizes, estimates = np.array([contrast.size for contrast in estimand.contrasts]), []
-    curvature = _CURVATURE_SHARE * measure_remaining_step(solution) ** 2 / 2
+    curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
         estimate = estimate_contrasts(
             item.cohort, item.sums.record_count, equations.start, solution.steps, row

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import equations
-from fedcausal.effects.equations import CohortSums, Solution
+from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.reporting import build_effects
@@ -31,8 +31,6 @@ _MAX_FINAL_LINEAR_STEP = 1.0
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
 _MAX_STEP = 1.0
 _MAX_LOCAL_OFFSET = 0.5
-# A larger last step leaves an error that its allowance may not cover.
-MAX_REMAINING_STEP = 0.8
 
 
 def start_fit(plan: FitPlan) -> Fit:

@@ -1,6 +1,6 @@
 """What is stored about a fit: its plan, the starting point of each round, and its result."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -101,10 +101,16 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
     def site_names(self) -> list[str]:
         return sorted({cohort.site for cohort in self.cohorts})
 
-    def applies_to(self, roster: Roster) -> bool:
-        """A fit outlasts added cohorts and sites, but not the replacement of a cohort that it read."""
+    def applies_to(self, roster: Roster, withheld_sites: Collection[str] = ()) -> bool:
+        """A fit outlasts added cohorts and sites, but not the replacement of a cohort that it read.
+
+        Every round depends on all of its sites, so one that withholds its evidence conceals the whole fit.
+        """
         cohorts = {(site.name, cohort.cohort_id) for site in roster.sites for cohort in site.cohorts}
-        return all((cohort.site, cohort.cohort_id) in cohorts for cohort in self.cohorts)
+        return all(
+            (cohort.site, cohort.cohort_id) in cohorts and cohort.site not in withheld_sites
+            for cohort in self.cohorts
+        )
 
 
 class FitRound(msgspec.Struct, frozen=True, kw_only=True):
@@ -149,6 +155,17 @@ class Fit(msgspec.Struct, frozen=True):
     def iterate_answered_keys(self) -> Iterator[AnswerKey]:
         for fit_round in self.rounds:
             yield from fit_round.list_answered_keys(self.plan)
+
+
+def select_fits(fits: Iterable[Fit], question: EffectQuestion) -> list[Fit]:
+    """Return one fit for each of the question's models that has any: of those with effects, the narrowest."""
+
+    def rank_fit(fit: Fit) -> tuple[bool, bool, float, str]:
+        has_effects = bool(fit.result and fit.result.effects)
+        return has_effects, fit.result is None, -fit.plan.predicted_margin, fit.plan.fit_id
+
+    matches = sorted((fit for fit in fits if fit.plan.estimand.question == question), key=rank_fit)
+    return [fit for _, fit in sorted({fit.plan.model_index: fit for fit in matches}.items())]
 
 
 def encode_fit(fit: Fit) -> bytes:

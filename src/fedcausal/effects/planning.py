@@ -8,7 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import wording
-from fedcausal.effects.cohorts import Consortium, ReleasedCohort, pool_level_counts
+from fedcausal.effects.cohorts import (
+    Consortium,
+    ReleasedCohort,
+    describe_cohort,
+    pool_level_counts,
+    predict_scales,
+)
 from fedcausal.effects.fit import CHEAP_ROUND_SHARE
 from fedcausal.effects.fit_records import FitBudget, FitPlan, ModelCohort
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
@@ -17,8 +23,7 @@ from fedcausal.effects.results import AbsentSite, EffectQuestion, EffectRefusedE
 from fedcausal.effects.strengths import rank_covariates
 from fedcausal.graph.phrases import format_count, join_some_names
 from fedcausal.protocol.epochs import Price
-from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Family, build_family_query
-from fedcausal.queries.family import models as site_models
+from fedcausal.protocol.family_queries import MAX_TERM_COUNT, build_family_query
 from fedcausal.queries.family.release import build_design
 
 # A fit takes the least share of the allowance whose predicted width is this multiple of that without noise.
@@ -278,34 +283,3 @@ def _predict_cohort(
 def predict_gate_rho(record_count: float, min_record_count: int) -> float:
     excess = record_count - min_record_count
     return (7.5 * 5**0.5 / excess) ** 2 / 0.04 if excess > 7.5 * min_record_count else math.inf
-
-
-def predict_scales(cohort: ReleasedCohort, model: site_models.Model) -> Array:
-    """Return the root of each diagonal information entry, as the released marginals predict it."""
-    marginal = cohort.get_marginal(model.family.response.variable)
-    total = (marginal.observed_count + marginal.missing_count) * model.complete_share * model.mean_variance
-    scales = np.zeros(model.family.size)
-    for term in model.terms:
-        scales[term.index] = term.deviation * math.sqrt(term.observed_share * total)
-    return scales
-
-
-def describe_cohort(
-    cohort: ReleasedCohort,
-    model: site_models.Model,
-    scales: Array,
-    contrasts: tuple[tuple[tuple[int, float], ...], ...],
-) -> ModelCohort:
-    family: Family = model.family
-    totals = (
-        [cohort.estimate_total(item.variable) for item in family.outcome_features] if family.exposure else []
-    )
-    return ModelCohort(
-        cohort.site,
-        cohort.cohort.cohort_id,
-        tuple(scales.tolist()),
-        contrasts,
-        model.response.deviation,
-        model.response.mean,
-        *totals,
-    )

@@ -8,13 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.effects.meta_analysis import Array
+from fedcausal.effects.models import is_numeric
 from fedcausal.effects.tails import extrapolate_variance
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.marginal.answer import Marginal
-
-# The reference level and the most common others.
-MAX_REPORTED_LEVEL_COUNT = 25
 
 _NORMAL_SCORES = np.linspace(-3.1, 3.1, 63)
 _PROBABILITIES = np.array([NormalDist().cdf(score) for score in _NORMAL_SCORES])
@@ -86,10 +84,6 @@ Scale = NumericScale | LevelScale
 ScaleT = TypeVar("ScaleT", bound=Scale)
 
 
-def is_numeric(variable: Variable) -> bool:
-    return variable.type == "continuous" or (variable.type == "ordinal" and len(variable.levels) > 2)
-
-
 def build_scale(variable: Variable, cohorts: Sequence[CohortVariable | None], width: int) -> Scale:
     """A cohort that is None lacks the variable. `width` is the largest number of features."""
     if is_numeric(variable):
@@ -100,14 +94,6 @@ def build_scale(variable: Variable, cohorts: Sequence[CohortVariable | None], wi
 def select_cohorts(scale: ScaleT, cohorts: NDArray[np.intp]) -> ScaleT:
     fields: list[Any] = [field[cohorts] if isinstance(field, np.ndarray) else field for field in scale]
     return type(scale)(*fields)
-
-
-def fit_indicator(scale: Scale, is_member: NDArray[np.bool_]) -> tuple[Array, Array, Array]:
-    """Fit the indicator of some levels of a discrete variable. Return intercepts, slopes and RMS errors."""
-    targets = (is_member[scale.levels] if isinstance(scale, LevelScale) else is_member).astype(np.float64)
-    intercepts, coefficients = _fit_features(scale.features, scale.weights, targets[None, :, None])
-    errors = intercepts + (scale.features @ coefficients.mT)[:, :, 0] - targets
-    return intercepts[:, 0], coefficients[:, 0], np.sqrt((scale.weights * errors**2).sum(axis=1))
 
 
 def _build_numeric_scale(

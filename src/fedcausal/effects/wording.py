@@ -45,13 +45,6 @@ def describe_exposure(exposure: Variable, levels: tuple[int, int] | None, step: 
     return f"per {unit} of {isolate_name(exposure.name)}"
 
 
-def describe_contrast(
-    x: Variable, x_levels: tuple[int, int] | None, step: float, y: Variable, y_levels: tuple[int, int] | None
-) -> str:
-    outcome = describe_level_outcome("odds_ratio", y, *y_levels) if y_levels else describe_difference(y)
-    return f"{outcome} {describe_exposure(x, x_levels, step)}"
-
-
 def describe_limits(variable: Variable, lower: float, upper: float) -> str:
     """Return an empty string if the dictionary's bounds leave nothing to clip."""
     if (lower, upper) == (variable.lower, variable.upper):
@@ -71,6 +64,10 @@ def describe_effect(effect: Effect) -> str:
             f"E-value {effect.e_value.estimate:g}, and {effect.e_value.bound:g} for the interval."
         )
     return " ".join([*sentences, _SOURCE_SENTENCES[effect.source]])
+
+
+def describe_complete_cases(names: Sequence[str]) -> str:
+    return f"It covers only the records that also have {join_some_names(names)}."
 
 
 def describe_calibration(calibrated: Interval, control_names: Sequence[str]) -> str:
@@ -118,16 +115,6 @@ def describe_fixed_selector(subgroup: Subgroup) -> str:
     )
 
 
-def describe_outside_values(subgroup: Subgroup) -> str:
-    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
-    return (
-        f"{name} exists only where {selector} is {' or '.join(map(isolate_name, subgroup.levels))}, but the "
-        "sites' exports seem to have values of it in other records too, such as 0; applies_if does not "
-        f"filter records, so leave those values empty, and export {selector} for every record that it "
-        "applies to"
-    )
-
-
 def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
     """Return the end of a title, which is empty without `subgroups`."""
     conditions = dict.fromkeys(
@@ -135,35 +122,6 @@ def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
         for item in subgroups
     )
     return f", where {' and '.join(conditions)}" if conditions else ""
-
-
-def describe_filled_site(site: str, subgroup: Subgroup, has_selector: bool) -> AbsentSite:
-    name, selector = isolate_name(subgroup.name), isolate_name(subgroup.selector)
-    if has_selector:
-        return AbsentSite(site, "lacks_pair", f"has values of {name} outside its subgroup")
-    return AbsentSite(
-        site, "lacks_pair", f"does not hold {selector}, and may have values of {name} outside its subgroup"
-    )
-
-
-def describe_fixed_ends(names: Sequence[str]) -> str:
-    return f"the covariates leave too little of the variance of {join_some_names(names)} for an estimate"
-
-
-def describe_exposure_gap(exposure: str, name: str) -> str:
-    return (
-        f"{isolate_name(name)} explains nearly all variance of {isolate_name(exposure)}, so the "
-        "sites' features cannot resolve the rest; if an export has 0 for an absent value, leave it empty"
-    )
-
-
-def describe_selective_covariates(names: Sequence[str]) -> str:
-    return (
-        f"the records that have {join_some_names(names)} differ from the others in the exposure or outcome, "
-        "and a second variable of the question is also recorded selectively, so the sites' moments do not "
-        "determine the adjusted effect; if a variable such as age decides what is recorded, add it as a "
-        "covariate"
-    )
 
 
 def describe_absence(

@@ -1,0 +1,258 @@
+"""Unadjusted effects from the sites' moments: a pair's covariances determine them."""
+
+import math
+from collections.abc import Collection, Iterator, Sequence
+from functools import cached_property
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedcausal.effects import wording
+from fedcausal.effects.cohorts import Consortium
+from fedcausal.effects.meta_analysis import Array, Estimates, compute_wald_intervals
+from fedcausal.effects.models import MAX_REPORTED_LEVEL_COUNT, Scope, is_numeric
+from fedcausal.effects.moments import MomentTable
+from fedcausal.effects.odds_ratios import estimate_log_odds_ratios
+from fedcausal.effects.regression import EXPOSURE, OUTCOME, Regression, Term
+from fedcausal.effects.reporting import complete_effect, convert_bounds
+from fedcausal.effects.restriction import calibrate_distribution, restrict_to_pair
+from fedcausal.effects.results import Effect, EffectRefusedError, Interval, Measure, SiteInterval
+from fedcausal.effects.scales import (
+    CohortVariable,
+    LevelScale,
+    NumericScale,
+    Scale,
+    build_scale,
+    select_cohorts,
+)
+from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals
+from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.queries import MomentQuery
+from fedcausal.queries.features import build_feature_maps
+
+# Where this share of a covariance comes from clipped values, their unknown size decides the effect.
+_MAX_CLIPPED_SHARE = 2 / 3
+_MAX_EXTRAPOLATED_SHARE = 0.4
+# The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
+_CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
+
+
+class _Contrast(NamedTuple):
+    measure: Measure
+    # The two parts of the title: about the outcome, and about the exposure.
+    title: str
+    label: str
+    # For each cohort. An odds ratio has the curve of its logarithm.
+    estimates: Estimates | EffectCurve
+    is_usable: NDArray[np.bool_]
+    # The variable whose extreme values leave the contrast without an estimate.
+    clipped_name: str = ""
+    outcome_share: float = 0.0
+
+
+class MomentEstimator:
+    def __init__(self, consortium: Consortium) -> None:
+        self._consortium = consortium
+        self._scales: dict[str, Scale] = {}
+
+    def estimate_effects(self, scope: Scope, max_count: int) -> list[Effect]:
+        """Return the correlation, if the pair has one contrast, then each contrast's effect."""
+        names, dictionary = scope.question.names[:2], self._consortium.dictionary
+        variables = list(map(dictionary.get_index, names))
+        counts = self._table.feature_counts[:, variables]
+        is_selected = [cohort in scope.cohorts for cohort in self._consortium.cohorts]
+        if not len(rows := np.flatnonzero(counts.all(axis=1) & is_selected)):
+            return []
+        self.load_scales(names)
+        scales = [select_cohorts(self._scales[name], rows) for name in names]
+        moments = self._table.read_moments(rows, variables, counts.max(axis=0).tolist(), scales)
+        scales[EXPOSURE] = calibrate_distribution(moments, EXPOSURE, scales[EXPOSURE])
+        moments, scales = restrict_to_pair(moments, scales)
+        contrasts = list(
+            self._list_contrasts(Regression(moments, scales), names[0], names[1], scales, max_count)
+        )
+        effects = [
+            self._combine_cohorts(scope, contrast, rows, moments.record_counts)
+            for contrast in contrasts
+            if contrast.is_usable.any() and not contrast.clipped_name
+        ]
+        clipped_name = next((contrast.clipped_name for contrast in contrasts if contrast.clipped_name), "")
+        contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names)))
+        return _note_omissions(effects, contrast_count, clipped_name)
+
+    @cached_property
+    def _table(self) -> MomentTable:
+        cohorts = self._consortium.cohorts
+        answers = self._consortium.read_answers(cohorts, MomentQuery())
+        return MomentTable(self._consortium.dictionary, [item.cohort for item in cohorts], answers)
+
+    def load_scales(self, names: Collection[str]) -> None:
+        """One call for many variables is faster than the calls that `estimate_effects` would make."""
+        if not (new_names := set(names) - self._scales.keys()):
+            return
+        cohorts = self._consortium.cohorts
+        columns: dict[str, list[CohortVariable | None]] = {name: [None] * len(cohorts) for name in new_names}
+        for row, item in enumerate(cohorts):
+            marginals, cohort = item.all_marginals, item.cohort
+            indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
+            count_noise = float(item.marginal_answer["noise_factor"][0]) * math.sqrt(len(marginals))
+            feature_maps = build_feature_maps(marginals, item.marginal_answer, indices)
+            for index, feature_map in zip(indices, feature_maps, strict=True):
+                if len(feature_map.slots):
+                    columns[marginals[index].variable.name][row] = CohortVariable(
+                        marginals[index],
+                        feature_map,
+                        count_noise,
+                        cohort.noisy_record_count,
+                        cohort.noise_plan.min_record_count,
+                    )
+        for name, column in columns.items():
+            if width := max((len(cohort.feature_map.slots) for cohort in column if cohort), default=0):
+                self._scales[name] = build_scale(
+                    self._consortium.dictionary.get_variable(name), column, width
+                )
+
+    def _list_contrasts(
+        self, regression: Regression, exposure: str, outcome: str, scales: list[Scale], max_count: int
+    ) -> Iterator[_Contrast]:
+        x, y = map(self._consortium.dictionary.get_variable, (exposure, outcome))
+        x_scale, y_scale = scales
+        x_levels, y_levels = (
+            range(1, min(len(scale.levels), MAX_REPORTED_LEVEL_COUNT) if isinstance(scale, LevelScale) else 2)
+            for scale in (x_scale, y_scale)
+        )
+        step = (
+            wording.choose_step(x_scale.deviation)
+            if isinstance(x_scale, NumericScale) and not x.levels
+            else 1
+        )
+        for x_level, y_level in sorted(product(x_levels, y_levels), key=math.prod)[:max_count]:
+            terms = (
+                regression.build_term(EXPOSURE, x_scale, x_level),
+                regression.build_term(OUTCOME, y_scale, y_level),
+            )
+            x_contrast = (
+                (x_scale.levels[x_level], x_scale.levels[0]) if isinstance(x_scale, LevelScale) else None
+            )
+            if len(x_levels) == len(y_levels) == 1:
+                title = wording.describe_correlation(x, y)
+                correlations = regression.estimate_correlations(*terms)
+                yield _Contrast("correlation", title, "", correlations, np.isfinite(correlations.variances))
+            label = wording.describe_exposure(x, x_contrast, step)
+            if isinstance(y_scale, LevelScale):
+                ratios = estimate_log_odds_ratios(regression, terms, (x_scale, y_scale), (x_level, y_level))
+                bias_shares, clipped_name = _assess_clipping(
+                    regression, terms, scales, (exposure, outcome), ratios.is_usable
+                )
+                curve = ratios._replace(bias_shares=ratios.bias_shares + bias_shares).build_curve(step)
+                title = wording.describe_level_outcome(
+                    "odds_ratio", y, y_scale.levels[y_level], y_scale.levels[0]
+                )
+                shares = y_scale.weights[:, [0, y_level]].sum(axis=0)
+                yield _Contrast(
+                    "odds_ratio",
+                    title,
+                    label,
+                    curve,
+                    ratios.is_usable,
+                    clipped_name,
+                    shares[1] / max(shares.sum(), 1e-12),
+                )
+            else:
+                # The outcome's variance enters only the sampling error of a slope.
+                terms = terms[EXPOSURE], regression.build_term(OUTCOME, y_scale, y_level, allows_bound=True)
+                values, variances, biases = regression.estimate_slopes(*terms)
+                is_usable = np.isfinite(variances)
+                bias_shares, clipped_name = _assess_clipping(
+                    regression, terms, scales, (exposure, outcome), is_usable
+                )
+                biases = biases + bias_shares * np.abs(values)
+                slopes = Estimates(step * values, step**2 * variances, step * biases)
+                yield _Contrast(
+                    "slope", wording.describe_difference(y), label, slopes, is_usable, clipped_name
+                )
+
+    def _combine_cohorts(
+        self, scope: Scope, contrast: _Contrast, rows: NDArray[np.intp], record_counts: Array
+    ) -> Effect:
+        measure, estimates, question = contrast.measure, contrast.estimates, scope.question
+        cohorts = self._consortium.cohorts
+        site_names, site_indices = np.unique([cohorts[row].site for row in rows], return_inverse=True)
+        intervals = (
+            compute_score_intervals(estimates, site_indices)
+            if isinstance(estimates, EffectCurve)
+            else compute_wald_intervals(estimates, site_indices)
+        )
+        site_counts = np.bincount(site_indices, record_counts * contrast.is_usable)
+        sites = tuple(
+            SiteInterval(*convert_bounds(measure, bounds), str(site_names[index]), round(site_counts[index]))
+            for index, bounds in zip(intervals.site_indices.tolist(), intervals.sites, strict=True)
+        )
+        effect = Effect(
+            measure=measure,
+            exposure=question.exposure,
+            outcome=question.outcome,
+            title=f"{contrast.title} {contrast.label}".strip()
+            + wording.describe_restrictions(scope.subgroups),
+            given=question.given,
+            sites=sites,
+            absent_sites=tuple(
+                self._consortium.iterate_absent_sites({row.site for row in sites}, question.names)
+            ),
+            combined=Interval(*convert_bounds(measure, intervals.combined)),
+            prediction=None
+            if intervals.prediction is None
+            else Interval(*convert_bounds(measure, intervals.prediction)),
+            sentence="",
+            contrast=contrast.label,
+        )
+        return complete_effect(effect, contrast.outcome_share)
+
+
+def _assess_clipping(
+    regression: Regression,
+    terms: tuple[Term, Term],
+    scales: Sequence[Scale],
+    pair_names: tuple[str, str],
+    is_usable: NDArray[np.bool_],
+) -> tuple[Array, str]:
+    """Return each cohort's allowance for clipping, as a share of the effect, and `_Contrast.clipped_name`."""
+    weights = regression.moments.record_counts * is_usable
+    bias_shares, clipped_name = np.zeros(len(weights)), ""
+    for side, name in enumerate(pair_names):
+        shares = regression.measure_clipped_shares(side, scales[side], *terms)
+        # A cohort whose noisy quantiles miss the tail seems both precise and unclipped.
+        mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
+        squares = np.maximum(shares, mean_share) ** 2
+        bias_shares += np.minimum(_CLIPPED_BIAS_RATIO * squares, _MAX_CLIPPED_BIAS_SHARE)
+        if mean_share > _MAX_CLIPPED_SHARE or (side == OUTCOME and _is_tail_unknown(scales[side], weights)):
+            clipped_name = name
+    return bias_shares, clipped_name
+
+
+def _is_tail_unknown(scale: Scale, weights: Array) -> bool:
+    """No answer shows how an exposure moves an ordinal outcome among its suppressed levels."""
+    return isinstance(scale, NumericScale) and bool(
+        weights @ (scale.extrapolated_shares - _MAX_EXTRAPOLATED_SHARE) > 0
+    )
+
+
+def _count_contrasts(variable: Variable) -> int:
+    return 1 if is_numeric(variable) else len(variable.levels) - 1
+
+
+def _note_omissions(effects: list[Effect], contrast_count: int, clipped_name: str) -> list[Effect]:
+    if clipped_name and not effects:
+        raise EffectRefusedError(wording.describe_clipping(clipped_name))
+    if clipped_name:
+        note = f"There is no estimate in units: {wording.describe_clipping(clipped_name)}."
+    elif 0 < len(effects) < contrast_count:
+        note = f"Only {len(effects)} of the {contrast_count} contrasts, those of common levels, are shown."
+    elif [effect.measure for effect in effects] == ["correlation"]:
+        note = "There is no odds ratio: a combination of the variables' values has too few records, or none."
+    else:
+        return effects
+    return [*effects[:-1], replace(effects[-1], sentence=f"{effects[-1].sentence} {note}")]
