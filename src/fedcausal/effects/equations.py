@@ -7,9 +7,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedcausal.effects.fit_records import Estimand, ModelCohort
-from fedcausal.effects.meta_analysis import Array, estimate_between_variance
+from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, estimate_between_variance
 from fedcausal.effects.newton_step import ScoreEquations, Steps, compute_steps
-from fedcausal.effects.reporting import CohortEstimate, estimate_contrasts
+from fedcausal.effects.reporting import CohortEstimate
 from fedcausal.effects.results import is_ratio
 from fedcausal.queries.family.answer import FamilySums
 
@@ -19,6 +19,9 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 # One Newton step errs by half the difference that the exposure makes to the mean squared change of the
 # predictor. This is the share of that mean which the allowance takes for the difference.
 _CURVATURE_SHARE = 0.5
+_SHARED_ERROR_SHARE = 0.7
+# The prior deviation of what one term adds to the predictor in the last step.
+_TYPICAL_STEP = 0.05
 # A larger change of the predictor leaves an error that this allowance may not cover.
 MAX_REMAINING_STEP = 0.8
 
@@ -121,15 +124,39 @@ def _pool_coefficient(
     return float(weights @ values), float(weights**2 @ (variances + between_variance)), between_variance
 
 
-def measure_remaining_step(solution: Solution) -> float:
-    """Return the root mean square of the change that a cohort's predictor needs, without the noise."""
-    pooled, squares = solution.pooled, solution.mean_products.diagonal()
-    noise = squares @ np.where(np.isfinite(pooled.variances), pooled.variances, 0.0)
+def shrink_step(solution: Solution, deviations: Array) -> Array:
+    """Return the posterior mean of the pooled step, whose terms change the predictor by about `deviations`.
+
+    A step that far exceeds its noise is kept, whatever its size.
+    """
+    pooled, is_known = solution.pooled, np.isfinite(solution.pooled.variances)
+    weights = np.square([item.scales[0] for item in solution.equations]) ** 2
+    covariances = np.tensordot(weights, solution.steps.covariances, 1)[np.ix_(is_known, is_known)]
+    factors = np.sqrt(pooled.variances[is_known] / covariances.diagonal())
+    dispersion = np.median([item.dispersion for item in solution.equations])
+    priors = dispersion * deviations**2 / solution.mean_products.diagonal().clip(1e-300)
+    priors = np.maximum(priors, pooled.means**2 - 4 * pooled.variances)[is_known]
+    step = np.zeros(len(is_known))
+    step[is_known] = priors * np.linalg.solve(
+        covariances * np.outer(factors, factors) + np.diag(priors), pooled.means[is_known]
+    )
+    return step
+
+
+def estimate_true_step(solution: Solution) -> tuple[Array, Array]:
+    """Return the pooled step and the variances between cohorts, without most of what the noise adds."""
+    pooled = solution.pooled
     # Noise alone gives some estimates of the variance between cohorts that are above 0.
     typical_variances = np.median(np.einsum("cii->ci", solution.steps.covariances), axis=0)
-    thresholds = typical_variances * 2 * math.sqrt(2 / max(len(solution.equations) - 1, 1))
-    between = squares @ np.maximum(pooled.between_variances - thresholds, 0.0)
-    return math.sqrt(max(solution.measure_step(pooled.means) ** 2 - noise, 0.0) + between)
+    thresholds = typical_variances * 3 * math.sqrt(2 / max(len(solution.equations) - 1, 1))
+    step = shrink_step(solution, np.full(len(pooled.means), _TYPICAL_STEP))
+    return step, np.maximum(pooled.between_variances - thresholds, 0.0)
+
+
+def measure_remaining_step(solution: Solution) -> float:
+    """Return the root mean square of the change that a cohort's predictor needs."""
+    step, between_variances = estimate_true_step(solution)
+    return math.sqrt(solution.measure_step(step) ** 2 + solution.mean_products.diagonal() @ between_variances)
 
 
 def list_estimates(
@@ -139,19 +166,31 @@ def list_estimates(
 
     `removed_square` is the mean square of a part of the predictor that the equations no longer have.
     """
-    sizes, estimates = np.array([contrast.size for contrast in estimand.contrasts]), []
+    sizes, steps = np.array([contrast.size for contrast in estimand.contrasts]), solution.steps
+    true_step, _ = estimate_true_step(solution)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
+    estimates = []
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
-        estimate = estimate_contrasts(
-            item.cohort, item.sums.record_count, equations.start, solution.steps, row
-        )
+        weights = build_contrast_weights(item.cohort, len(true_step))
+        # The error of the information multiplies the step. The cohorts share much of it.
+        error_variances = (weights @ steps.inverses[row]) ** 2 @ steps.information_variances[row] @ true_step**2
+        biases = _SHARED_ERROR_SHARE * NORMAL_QUANTILE * np.sqrt(error_variances)
         if is_ratio(estimand.measure):
-            own_steps = np.array(
-                [
-                    sum(solution.pooled.means[i] * weight for i, weight in entries)
-                    for entries in item.cohort.contrasts
-                ]
-            )
-            estimate = estimate._replace(biases=sizes * curvature + own_steps**2 / (2 * sizes))
-        estimates.append(estimate)
+            biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
+        covariances, predicted = (
+            weights @ matrices[row] @ weights.T for matrices in (steps.covariances, steps.predicted_covariances)
+        )
+        is_usable = weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1)
+        values = weights @ (equations.start + steps.steps[row])
+        estimates.append(
+            CohortEstimate(item.cohort, item.sums.record_count, values, covariances, predicted, is_usable, biases)
+        )
     return estimates
+
+
+def build_contrast_weights(cohort: ModelCohort, size: int) -> Array:
+    weights = np.zeros((len(cohort.contrasts), size))
+    for contrast_index, entries in enumerate(cohort.contrasts):
+        for index, weight in entries:
+            weights[contrast_index, index] = weight
+    return weights

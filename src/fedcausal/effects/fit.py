@@ -31,6 +31,8 @@ _MAX_FINAL_LINEAR_STEP = 1.0
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
 _MAX_STEP = 1.0
 _MAX_LOCAL_OFFSET = 0.5
+# Prior deviations of what one term adds to the predictor in a step.
+_FIRST_MAIN_STEP, _LATER_MAIN_STEP, _FURTHER_TERM_STEP = 0.3, 0.12, 0.04
 
 
 def start_fit(plan: FitPlan) -> Fit:
@@ -114,8 +116,9 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
     solution = _solve_round(plan, list(items.values()))
     pooled, starts = solution.pooled, np.array(rounds[-1].coefficients)
     # Noise in a starting point costs as much as a missed step, and steep coefficients raise the next noise.
-    squares = pooled.means**2
-    step = pooled.means * squares / (squares + np.maximum(pooled.variances, 1e-300))
+    is_main = np.arange(plan.family.size) <= plan.main_term_count
+    main_deviation = _FIRST_MAIN_STEP if len(rounds) == 1 else _LATER_MAIN_STEP
+    step = equations.shrink_step(solution, np.where(is_main, main_deviation, _FURTHER_TERM_STEP))
     residual_deviation, is_linear = 1.0, not is_ratio(plan.estimand.measure)
     if is_linear:
         residual_deviation = equations.estimate_residual_deviation(list(items.values()), solution)
@@ -132,7 +135,8 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
     is_last = bool(is_converged) or len(rounds) == MAX_CHEAP_ROUND_COUNT
     if is_last:
         variances = np.einsum("cii->ci", solution.steps.covariances)
-        shares = pooled.between_variances / np.maximum(pooled.between_variances + variances, 1e-300)
+        _, between_variances = equations.estimate_true_step(solution)
+        shares = between_variances / np.maximum(between_variances + variances, 1e-300)
         offsets = shares * (solution.steps.steps - pooled.means) * solution.steps.is_free
         starts[list(items)] += offsets if is_linear else offsets.clip(-_MAX_LOCAL_OFFSET, _MAX_LOCAL_OFFSET)
     return FitRound(

@@ -8,9 +8,11 @@ from numpy.typing import NDArray
 
 from fedcausal.effects.meta_analysis import Array
 
-# Prior deviations of a standardized information entry: of a cohort from the consortium's mean, and of that
-# mean from the identity matrix, which the marginals predict.
-_COHORT_DEVIATION, _CONSORTIUM_DEVIATION = 0.15, 0.5
+# The prior deviation of a cohort's standardized information entry from the consortium's mean.
+_COHORT_DEVIATION = 0.1
+# The least prior deviations of that mean from the identity matrix, which the marginals predict: in the rows
+# of the intercept and the exposure and on the diagonal, and elsewhere.
+_LEADING_DEVIATION, _OTHER_DEVIATION = 0.25, 0.1
 _MIN_EIGENVALUE = 1e-6
 
 
@@ -41,6 +43,9 @@ class Steps(NamedTuple):
     predicted_covariances: Array
     # The information for each unit of the intercept's. Its quadratic form is a mean squared predictor.
     mean_products: Array
+    # The inverse information, and the variance of each entry of the information about its true value.
+    inverses: Array
+    information_variances: Array
 
 
 def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
@@ -61,25 +66,31 @@ def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     weights = 1 / (variances + _COHORT_DEVIATION**2)
     totals = np.maximum(_sum_other_cohorts(weights), 1e-12)
     means = _sum_other_cohorts(weights * observed) / totals
-    predicted, prior_variances = _shrink_entries(means, 1 / totals, identity, _CONSORTIUM_DEVIATION**2)
-    shrunk, remaining = _shrink_entries(
-        observed, variances, predicted, prior_variances + _COHORT_DEVIATION**2
-    )
+    predicted, prior_variances = _shrink_entries(means, 1 / totals, identity, _estimate_prior(means, 1 / totals))
+    shrunk, remaining = _shrink_entries(observed, variances, predicted, prior_variances + _COHORT_DEVIATION**2)
     matrices = _raise_eigenvalues(
         np.where(is_used, [shrunk, predicted], identity), np.array([remaining, prior_variances]) * is_used
     )
 
     inverses = np.linalg.inv(matrices) / units * is_used
     steps = np.einsum("cij,cj->ci", inverses[0], scores)
-    score_variances = np.where(is_free, score_variances, 0.0)
-    # The error of the information multiplies the step.
-    errors = np.einsum("cij,cj->ci", remaining * is_used * units**2, steps**2)
-    noise_variances = np.array([score_variances + errors, score_variances])
-    covariances = dispersions[:, None, None] * inverses + inverses * noise_variances[:, :, None, :] @ inverses
+    noise_variances = np.where(is_free, score_variances, 0.0)[:, None, :]
+    covariances = dispersions[:, None, None] * inverses + inverses * noise_variances @ inverses
     shrunk_information = matrices[0] * units * is_used
-    return Steps(
-        is_free, steps, covariances[0], covariances[1], shrunk_information / shrunk_information[:, :1, :1]
-    )
+    mean_products = shrunk_information / shrunk_information[:, :1, :1]
+    errors = remaining * is_used * units**2
+    return Steps(is_free, steps, covariances[0], covariances[1], mean_products, inverses[0], errors)
+
+
+def _estimate_prior(means: Array, variances: Array) -> Array:
+    """Return the prior variance of each entry's difference from the identity matrix.
+
+    An entry whose difference far exceeds its noise keeps that difference.
+    """
+    identity = np.eye(means.shape[1])
+    is_leading = (identity > 0) | (np.minimum(*np.indices(identity.shape)) < 2)
+    least = np.where(is_leading, _LEADING_DEVIATION, _OTHER_DEVIATION) ** 2
+    return np.maximum(least, (means - identity) ** 2 - 3 * variances)
 
 
 def _sum_other_cohorts(values: Array) -> Array:

@@ -24,7 +24,9 @@ from fedcausal.effects.strengths import rank_covariates
 from fedcausal.graph.phrases import format_count, join_some_names
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT, build_family_query
+from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
 from fedcausal.queries.family.release import build_design
+from fedcausal.queries.group_gate import predict_gate_rho
 
 # A fit takes the least share of the allowance whose predicted width is this multiple of that without noise.
 TARGET_WIDTH_RATIO = 1.35
@@ -36,9 +38,11 @@ _NOISE_INFLATION = 1.6
 # A wider interval, in log odds or in deviations of the outcome, is not worth a charge.
 _MAX_MARGIN = 1.0
 # The relative precision of the scores of the covariates, and of their curves and products.
-_COVARIATE_WEIGHT, _FURTHER_TERM_WEIGHT = 0.6, 0.3
+_COVARIATE_WEIGHT, _FURTHER_TERM_WEIGHT = 1.0, 1.0
 # A fit gets one curve or product for this much information: as many events, or records of a linear fit.
 _INFORMATION_PER_TERM = 200
+# The marginals give only an upper bound on the complete cases, and the gate is noisy.
+_GATE_COUNT_SHARE = 0.8
 # A fit goes without the sites that cannot pay, if they are at most this share of its sites.
 _MAX_UNPAID_SITE_SHARE = 0.2
 
@@ -276,10 +280,6 @@ def _predict_cohort(
                 for index, weight in entries
             )
     record_count = scales[0] ** 2 / site_model.mean_variance
-    gate_share = predict_gate_rho(record_count / 1.25, min_record_count) / (allowance.rho * CHEAP_ROUND_SHARE)
+    gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
+    gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
     return describe_cohort(cohort, site_model, scales, contrasts), variances[0], variances[1], gate_share
-
-
-def predict_gate_rho(record_count: float, min_record_count: int) -> float:
-    excess = record_count - min_record_count
-    return (7.5 * 5**0.5 / excess) ** 2 / 0.04 if excess > 7.5 * min_record_count else math.inf

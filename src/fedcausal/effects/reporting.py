@@ -17,7 +17,6 @@ from fedcausal.effects.meta_analysis import (
     Intervals,
     compute_wald_intervals,
 )
-from fedcausal.effects.newton_step import Steps
 from fedcausal.effects.results import (
     AbsentSite,
     Effect,
@@ -41,22 +40,6 @@ class CohortEstimate(NamedTuple):
     is_usable: np.ndarray
     # The allowance for the error of one Newton step.
     biases: Array
-
-
-def estimate_contrasts(
-    cohort: ModelCohort, record_count: float, start: Array, steps: Steps, row: int
-) -> CohortEstimate:
-    """`row` is the cohort's in `steps`. The result has no allowance for bias yet."""
-    weights = np.zeros((len(cohort.contrasts), len(start)))
-    for contrast_index, entries in enumerate(cohort.contrasts):
-        for index, weight in entries:
-            weights[contrast_index, index] = weight
-    covariances, predicted = (
-        weights @ matrices[row] @ weights.T for matrices in (steps.covariances, steps.predicted_covariances)
-    )
-    is_usable = weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1)
-    values = weights @ (start + steps.steps[row])
-    return CohortEstimate(cohort, record_count, values, covariances, predicted, is_usable, 0 * values)
 
 
 def combine_contrast(estimates: Sequence[CohortEstimate], weights: Array) -> Intervals | None:

@@ -33,6 +33,12 @@ def apply_group_gate(
     return gate_nested_sets(label, exact_counts, estimates, deviation, mechanism, rho_share / 2)
 
 
+def predict_gate_rho(record_count: float, min_record_count: int) -> float:
+    """Return about the least rho for `apply_group_gate` at which a group of `record_count` records passes."""
+    deviation = (record_count - min_record_count) / _GATE_MARGIN
+    return len(_SET_MARGINS) / (deviation * deviation) if deviation > min_record_count else math.inf
+
+
 def gate_nested_sets(
     label: str,
     exact_counts: NDArray[np.int64],
