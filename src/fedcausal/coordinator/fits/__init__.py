@@ -1,0 +1,1 @@
+"""Fitted effects on the cluster: their budgets, and the leader's run of their rounds."""

@@ -1,0 +1,118 @@
+"""The leader's run of unfinished fits. A new leader repeats the current round, which the sites answer free."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from fedcausal.coordinator.duties import DUTY_INTERVAL, log_failure
+from fedcausal.coordinator.searches.collection import AnswerCollector
+from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.sites.service import SiteService
+from fedcausal.coordinator.state.commands.fits import UpdateFit
+from fedcausal.coordinator.state.records import FitRecord
+from fedcausal.coordinator.state.store import Writer
+from fedcausal.coordinator.workers import messages
+from fedcausal.effects.fit_messages import FitState
+from fedcausal.effects.fit_records import MAX_ABSENT_SITE_SHARE, Fit, FitResult, decode_fit, encode_fit
+from fedcausal.graph.phrases import join_some_names
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import ExcludedSite
+
+logger = logging.getLogger(__name__)
+
+# Seconds. A cheap round waits only this long for a site that missed the previous one.
+_ABSENT_SITE_TIMEOUT = 5.0
+# Waiting cannot bring the answer of a site that has failed for one of these reasons.
+_FINAL_REASONS = frozenset(
+    ["revoked", "withdrawn", "not_approved", "snapshot_changed", "over_budget", "invalid_query", "too_few_records"]
+)
+
+
+class FitSupervisor:
+    def __init__(self, services: Services, writer: Writer, site_service: SiteService) -> None:
+        self._services, self._store, self._writer = services, services.store, writer
+        self._site_service = site_service
+
+    async def supervise_fits(self) -> None:
+        """Keep exactly one run for each unfinished fit, and none while a rollback refuses its writes."""
+        runs: dict[str, asyncio.Task[None]] = {}
+        try:
+            while True:
+                state = self._store.state
+                active_ids = {key for key, fit in state.fits.items() if fit.is_active and not state.log.rollback}
+                for fit_id in runs.keys() - active_ids:
+                    runs.pop(fit_id).cancel()
+                for fit_id in active_ids - runs.keys():
+                    runs[fit_id] = asyncio.create_task(self._run_fit(fit_id))
+                await self._store.changes.wait(DUTY_INTERVAL)
+        finally:
+            for run in runs.values():
+                run.cancel()
+
+    async def _run_fit(self, fit_id: str) -> None:
+        while (record := self._store.state.fits.get(fit_id)) and record.is_active:
+            with log_failure("run_fit", fit_id=fit_id):
+                await self._run_round(record)
+                continue
+            await asyncio.sleep(DUTY_INTERVAL)
+
+    async def _run_round(self, record: FitRecord) -> None:
+        fit = decode_fit(await self._store.log.read_segment(record.digest))
+        keys = fit.rounds[-1].list_keys(fit.plan)
+        failures = await self._collect_answers(fit, keys, record.site_timeout)
+        absent_sites = sorted(item.name for item in failures if item.reason not in _FINAL_REASONS)
+        if len(absent_sites) > MAX_ABSENT_SITE_SHARE * len(fit.plan.site_names):
+            detail = f"waiting for {join_some_names(absent_sites)}"
+            if detail != record.status.detail:
+                await self._commit_fit(record, fit, "waiting", detail)
+            await asyncio.sleep(DUTY_INTERVAL)
+            return
+        fit = await self._advance_fit(record, fit, keys, {item.name for item in failures})
+        await self._commit_fit(record, fit, "finished" if fit.result else "running")
+
+    async def _collect_answers(self, fit: Fit, keys: Sequence[AnswerKey], timeout: float) -> list[ExcludedSite]:
+        expected_sites = set(fit.plan.site_names)
+        if len(fit.rounds) > 1 and not fit.rounds[-1].is_last:
+            expected_sites = {key.site for key in fit.rounds[-2].list_answered_keys(fit.plan)}
+        collectors = {
+            is_expected: AnswerCollector(self._store, self._site_service, site_timeout)
+            for is_expected, site_timeout in ((True, timeout), (False, min(timeout, _ABSENT_SITE_TIMEOUT)))
+        }
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [
+                    group.create_task(
+                        collector.collect_answers([key for key in keys if (key.site in expected_sites) == flag])
+                    )
+                    for flag, collector in collectors.items()
+                ]
+            return [failure for task in tasks for failure in task.result()]
+        finally:
+            for collector in collectors.values():
+                collector.release_demands()
+
+    async def _advance_fit(
+        self, record: FitRecord, fit: Fit, keys: Sequence[AnswerKey], failed_sites: set[str]
+    ) -> Fit:
+        while True:
+            indices = tuple(index for index, key in enumerate(keys) if key.site not in failed_sites)
+            task = messages.AdvanceFit(record.roster_digest, record.digest, indices)
+            try:
+                return decode_fit(await self._services.run_fit_task(task))
+            except messages.InvalidAnswerError as error:
+                logger.warning("a fit's answer is invalid", extra={"site": error.site, "error": str(error)})
+                failed_sites.add(error.site)
+            except InputError as error:
+                return replace(fit, result=FitResult(refusal=str(error)))
+
+    async def _commit_fit(self, record: FitRecord, fit: Fit, state: FitState, detail: str = "") -> None:
+        content = encode_fit(fit)
+        digest, detail = compute_digest(content), fit.result.refusal if fit.result else detail
+        status = replace(record.status, state=state, round_count=len(fit.rounds), detail=detail)
+        ended_rounds = fit.rounds if fit.result else fit.rounds[:-1]
+        spent_share = fit.plan.share * sum(item.share for item in ended_rounds)
+        await self._writer.commit(UpdateFit(record.digest, digest, status, spent_share), content, digest)

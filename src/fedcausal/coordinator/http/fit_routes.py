@@ -1,0 +1,94 @@
+"""The endpoints for fitted effects. Their results are read like any other effect."""
+
+import logging
+import statistics
+
+import msgspec
+from msgspec.structs import replace
+
+from fedcausal.api import endpoints as api
+from fedcausal.coordinator.fits.budgets import read_fit_budgets
+from fedcausal.coordinator.http.authentication import authorize_caller
+from fedcausal.coordinator.http.graph_routes import resolve_graph
+from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.state.commands.fits import SubmitFits
+from fedcausal.coordinator.state.records import FitRecord
+from fedcausal.coordinator.workers import messages
+from fedcausal.effects.fit_messages import FitEstimate, FitRequest, FitStatus, describe_fit, summarize_fits
+from fedcausal.effects.fit_records import Fit, encode_fit
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.web import endpoints
+
+logger = logging.getLogger(__name__)
+router = Router()
+
+
+@router.serve(endpoints.ESTIMATE_FIT, Consistency.QUORUM)
+async def estimate_fit(context: Context, request: FitRequest) -> FitEstimate:
+    return (await _plan_fits(context, await resolve_graph(context), request))[1]
+
+
+@router.serve(endpoints.SUBMIT_FIT, Consistency.LEADER)
+async def submit_fit(context: Context, request: FitRequest) -> FitEstimate:
+    async with context.node.services.fit_lock:
+        # An earlier attempt may have been committed under another leader.
+        await context.confirm_quorum()
+        graph = await resolve_graph(context)
+        fits, estimate = await _plan_fits(context, graph, request)
+        if estimate.share > request.max_share + 1e-9:
+            raise InputError(
+                f"the fit now needs a share of {estimate.share:g} of the yearly allowance, which exceeds "
+                f"max_share={request.max_share:g}"
+            )
+        if new_fits := [fit for fit in fits if fit.plan.fit_id not in context.state.fits]:
+            contents = list(map(encode_fit, new_fits))
+            records = (_build_record(context, graph, *item) for item in zip(new_fits, contents, strict=True))
+            # The token may have been revoked meanwhile.
+            authorize_caller(context.state, context.token_hash, "analyst")
+            await context.node.get_leader().writer.commit_segments(SubmitFits(tuple(records)), contents)
+            logger.info("fit submitted", extra={"caller": context.caller, "share": estimate.share})
+    return replace(estimate, fits=tuple(context.state.fits[fit.plan.fit_id].status for fit in fits))
+
+
+@router.serve(endpoints.LIST_FITS, Consistency.QUORUM)
+async def list_fits(context: Context) -> list[FitStatus]:
+    return [fit.status for fit in reversed(context.state.fits.values())]
+
+
+@router.serve(endpoints.GET_FIT, Consistency.QUORUM)
+async def get_fit(context: Context, request: api.StatusRequest) -> FitStatus:
+    def get_record() -> FitRecord:
+        if (fit_id := context.path["fit_id"]) not in context.state.fits:
+            raise NotFoundError(f"fit {fit_id!r} does not exist")
+        return context.state.fits[fit_id]
+
+    await context.node.store.changes.wait_until(lambda: not get_record().is_active, request.wait)
+    return get_record().status
+
+
+async def _plan_fits(
+    context: Context, graph: messages.GraphReference, request: FitRequest
+) -> tuple[list[Fit], FitEstimate]:
+    store = context.node.store
+    digests = context.state.list_fit_digests(graph.roster_version, includes_active=True)
+    budgets = await read_fit_budgets(store, await store.read_roster(graph.roster_version))
+    task = messages.PlanFits(replace(graph, fit_digests=digests), request, budgets)
+    fits = msgspec.json.decode(await context.node.services.run_fit_task(task), type=list[Fit])
+    records = (context.state.fits.get(fit.plan.fit_id) for fit in fits)
+    statuses = [record.status if record else describe_fit(fit) for fit, record in zip(fits, records, strict=True)]
+    remaining_share = statistics.median([budget.remaining_share for budget in budgets.values()] or [0.0])
+    return fits, summarize_fits(statuses, round(remaining_share, 4))
+
+
+def _build_record(context: Context, graph: messages.GraphReference, fit: Fit, content: bytes) -> FitRecord:
+    cohort_ids: dict[str, list[str]] = {}
+    for cohort in fit.plan.cohorts:
+        cohort_ids.setdefault(cohort.site, []).append(cohort.cohort_id)
+    return FitRecord(
+        status=replace(describe_fit(fit, "running"), submitted_by=context.caller),
+        digest=compute_digest(content),
+        roster_digest=graph.roster.digest,
+        cohort_ids=cohort_ids,
+        site_timeout=context.state.get_search(graph.search_id).status.settings.site_timeout,
+    )

@@ -1,0 +1,106 @@
+"""Requests for effects and fits, and what the cluster reports about a fit."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from fedcausal.effects.fit_records import Fit
+from fedcausal.effects.results import EffectQuestion, RequestedMeasure
+from fedcausal.protocol.errors import InputError
+
+_Name = Annotated[str, Meta(max_length=256)]
+_Share = Annotated[float, Meta(ge=0.001, le=1)]
+# "planned": only estimated so far. "waiting": too few sites answer.
+FitState = Literal["planned", "running", "waiting", "finished"]
+
+
+class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    exposure: _Name
+    outcome: _Name
+    given: Annotated[tuple[_Name, ...], Meta(max_length=2000)] = ()
+    measure: RequestedMeasure = ""
+    # A discrete variable. Each of its levels gets an effect.
+    by: _Name = ""
+    # Outcomes that the exposure cannot affect. Their effects follow the outcome's, and calibrate them.
+    negative_controls: Annotated[tuple[_Name, ...], Meta(max_length=50)] = ()
+
+    def list_questions(self) -> list[EffectQuestion]:
+        """The outcome's question is first."""
+        if self.outcome in self.negative_controls:
+            raise InputError(f"the outcome {self.outcome!r} cannot also be a negative control")
+        return [
+            EffectQuestion(self.exposure, outcome, self.given, self.measure, self.by)
+            for outcome in dict.fromkeys((self.outcome, *self.negative_controls))
+        ]
+
+
+class FitRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    effects: Annotated[tuple[EffectRequest, ...], Meta(min_length=1, max_length=50)]
+    # Of each site's yearly allowance, for all of `effects`. By default, what their widths need.
+    share: _Share | None = None
+    # The request is refused if its new fits would take more.
+    max_share: Annotated[float, Meta(ge=0, le=1)] = 1.0
+
+
+class FitStatus(msgspec.Struct, frozen=True, kw_only=True):
+    fit_id: str
+    question: EffectQuestion
+    # Of its first contrast.
+    title: str
+    state: FitState
+    # Of each site's yearly allowance. The two other parts of the price are the largest of any site.
+    share: float
+    rho: float
+    floor_share: float
+    site_count: int
+    # The interval's width, as a multiple of that without privacy noise, if the sites have equal effects.
+    predicted_width_ratio: float
+    round_count: int = 0
+    # Which sites the fit waits for, or why it has no effects.
+    detail: str = ""
+    submitted_by: str = ""
+    submitted_at: float | None = None
+
+
+class FitEstimate(msgspec.Struct, frozen=True):
+    fits: tuple[FitStatus, ...]
+    # Of each site's yearly allowance: what the new fits take, and the median of what remains before them.
+    share: float
+    remaining_share: float
+    sentences: tuple[str, ...]
+
+
+def describe_fit(fit: Fit, state: FitState = "planned") -> FitStatus:
+    plan = fit.plan
+    return FitStatus(
+        fit_id=plan.fit_id,
+        question=plan.estimand.question,
+        title=plan.estimand.contrasts[0].title,
+        state=state,
+        share=plan.share,
+        rho=max(price.rho for price in plan.prices),
+        floor_share=max(price.floor_share for price in plan.prices),
+        site_count=len(plan.site_names),
+        predicted_width_ratio=plan.predicted_width_ratio,
+        round_count=0 if state == "planned" else len(fit.rounds),
+        detail=fit.result.refusal if fit.result else "",
+    )
+
+
+def summarize_fits(statuses: list[FitStatus], remaining_share: float) -> FitEstimate:
+    new = [status for status in statuses if status.state == "planned"]
+    share = round(sum(status.share for status in new), 4)
+    sentences = [
+        f"{status.title}: the interval should be about {status.predicted_width_ratio:.2g} times as wide as "
+        "without privacy noise."
+        if status.state == "planned"
+        else f"{status.title}: fit {status.fit_id} has already been paid for."
+        for status in statuses
+    ]
+    rho, floor_share = sum(item.rho for item in new), sum(item.floor_share for item in new)
+    price = (
+        f"The price is {100 * share:.3g}% of each site's yearly allowance for fits (rho {rho:.3g}, floor "
+        f"share {floor_share:.3g}), of which {remaining_share:.0%} remains."
+    )
+    return FitEstimate(tuple(statuses), share, remaining_share, (price if new else "This is free.", *sentences))

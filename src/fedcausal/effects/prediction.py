@@ -1,0 +1,154 @@
+"""Chooses the terms of a question's models, and predicts their widths from the released marginals."""
+
+import dataclasses
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from fedcausal.effects import wording
+from fedcausal.effects.cohorts import ReleasedCohort, describe_cohort, pool_level_counts, predict_scales
+from fedcausal.effects.fit import CHEAP_ROUND_SHARE
+from fedcausal.effects.fit_records import ModelCohort
+from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
+from fedcausal.effects.models import Model, Scope, build_model, list_responses
+from fedcausal.effects.results import EffectRefusedError, is_ratio
+from fedcausal.effects.strengths import rank_covariates
+from fedcausal.graph.phrases import format_count
+from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Curve, Term, build_family_query
+from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
+from fedcausal.queries.family.release import build_design
+from fedcausal.queries.group_gate import predict_gate_rho
+
+# The last round has about this part of the price.
+_LAST_ROUND_SHARE = 1 - 3 * CHEAP_ROUND_SHARE
+# Of the noise's variance. The exposure correlates with the covariates, and coefficients raise the noise.
+_NOISE_INFLATION = 1.7
+# Information is the count of events for a rare outcome, and of records for a linear model. A fit gets one
+# curve or product for this much of it in all cohorts.
+_INFORMATION_PER_TERM = 200
+# A variable's polynomials share one noise floor. So higher degrees need this much in the average cohort.
+_BASIC_DEGREE, _MIN_DETAILED_INFORMATION = 4, 25_000
+# The marginals give only an upper bound on the complete cases, and the gate is noisy.
+_GATE_COUNT_SHARE = 0.8
+
+
+@dataclass(frozen=True)
+class Prediction:
+    """A model at the price of each site's whole allowance. The axes are the cohort and the contrast."""
+
+    model: Model
+    # As in `FitPlan`.
+    model_index: int
+    model_count: int
+    sources: tuple[tuple[str, str], ...]
+    cohorts: list[ModelCohort]
+    sampling_variances: Array
+    noise_variances: Array
+    # For each cohort: the least share at which its complete cases pass a cheap round's count gate.
+    gate_shares: Array
+
+    def predict_margins(self, share: float, is_used: NDArray[np.bool_] | bool = True) -> tuple[float, float]:
+        """Return the margin of the most precise contrast, with and without noise."""
+        is_released = is_used & (self.gate_shares <= share * _LAST_ROUND_SHARE / CHEAP_ROUND_SHARE)
+        exact = (1 / self.sampling_variances).sum(axis=0)
+        noisy = is_released @ (1 / (self.sampling_variances + self.noise_variances / share))
+        index = int(exact.argmax())
+        first, second = (NORMAL_QUANTILE / math.sqrt(max(item[index], 1e-300)) for item in (noisy, exact))
+        return first, second
+
+    def compute_gated_share(self, share: float) -> float:
+        """Return the part of the information in the cohorts that a cheap round does not reach."""
+        precisions = (1 / self.sampling_variances).max(axis=1)
+        return float(precisions @ (self.gate_shares > share) / precisions.sum())
+
+
+def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Prediction]:
+    """`allowances` has the sites that take part. The models themselves depend on all cohorts of `scope`."""
+    responses, covariates = list_responses(scope), rank_covariates(scope)
+    sources = tuple((item.site, item.cohort.cohort_id) for item in scope.cohorts)
+    cohorts, predictions = [item for item in scope.cohorts if item.site in allowances], []
+    for index, response in enumerate(responses):
+        model = _limit_terms(scope, build_model(scope, response, covariates))
+        rows = [row for item in cohorts if (row := _predict_cohort(item, model, allowances[item.site]))]
+        if not rows:
+            raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
+        model_cohorts, *columns = zip(*rows, strict=True)
+        arrays = map(np.array, columns)
+        predictions.append(Prediction(model, index, len(responses), sources, list(model_cohorts), *arrays))
+    return predictions
+
+
+def _limit_terms(scope: Scope, model: Model) -> Model:
+    """Keep the curves and products that the records can support, and state the share of complete cases."""
+    main_count, family = model.main_term_count, model.family
+    if main_count > MAX_TERM_COUNT:
+        raise EffectRefusedError(
+            f"the exposure and the covariates need {format_count(main_count, 'term')}, and a fit has at most "
+            f"{MAX_TERM_COUNT}; leave out a covariate with many levels, or declare fewer levels for it"
+        )
+    filter_share = 1.0
+    for item in family.filters:
+        counts = pool_level_counts(scope.cohorts, item.variable)
+        filter_share *= float(counts @ item.values / counts.sum())
+    information = filter_share * sum(
+        min(cohort.get_marginal(name).observed_count for name in scope.question.names[:2])
+        for cohort in scope.cohorts
+    )
+    if share := model.estimand.outcome_share:
+        information *= share * (1 - share)
+    is_detailed = information >= _MIN_DETAILED_INFORMATION * len(scope.cohorts)
+    terms = [term for term in family.terms if is_detailed or _get_degree(term) <= _BASIC_DEGREE]
+    term_count = min(main_count + int(information / _INFORMATION_PER_TERM), MAX_TERM_COUNT)
+    family = replace(family, terms=tuple(terms[:term_count]), complete_share=round(max(filter_share, 1e-3), 3))
+    return dataclasses.replace(model, family=family)
+
+
+def _get_degree(term: Term) -> int:
+    return len(term[0].loadings) if isinstance(term[0], Curve) else 1
+
+
+def _predict_cohort(
+    cohort: ReleasedCohort, model: Model, allowance: Price
+) -> tuple[ModelCohort, Array, Array, float] | None:
+    """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`."""
+    price, family = allowance.scale_by(_LAST_ROUND_SHARE), model.family
+    min_record_count = cohort.cohort.noise_plan.min_record_count
+    design = build_design(
+        cohort.dictionary,
+        cohort.cohort.variable_names,
+        cohort.marginal_answer,
+        build_family_query([family], "fit", price),
+        price.rho,
+        price.floor_share / min_record_count**2,
+    )
+    if not design.allocation:
+        return None
+    [site_model] = design.models
+    modifiers = list(map(design.tables.get_table, model.modifiers))
+    scales = predict_scales(cohort, site_model)
+    contrasts = tuple(
+        entries if all(scales[index] for index, _ in entries) else ()
+        for entries in model.list_contrast_weights([table.center if table else 0.0 for table in modifiers])
+    )
+    if not any(contrasts):
+        return None
+    score_variances = np.zeros(family.size)
+    score_variances[[term.index for term in site_model.terms]] = 1 / design.allocation.precisions.scores
+    dispersion = 1.0 if is_ratio(model.estimand.measure) else site_model.response.deviation**2
+    variances = np.full((2, len(contrasts)), np.inf)
+    for column, entries in enumerate(contrasts):
+        if entries:
+            variances[:, column] = sum(
+                np.array([dispersion, _NOISE_INFLATION * score_variances[index] / scales[index] ** 2])
+                * (weight / scales[index]) ** 2
+                for index, weight in entries
+            )
+    record_count = scales[0] ** 2 / site_model.mean_variance
+    gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
+    gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
+    return describe_cohort(cohort, site_model, scales, contrasts), variances[0], variances[1], gate_share
