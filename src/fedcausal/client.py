@@ -19,7 +19,13 @@ import msgspec
 
 from fedcausal.api import endpoints as api
 from fedcausal.effects.adjustment import Adjustment
-from fedcausal.effects.results import Effect
+from fedcausal.effects.fit_messages import (
+    EffectRequest,
+    FitEstimate,
+    FitRequest,
+    FitStatus,
+    build_effect_request,
+)
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
 from fedcausal.evidence.explanation.stability import EdgeStability
@@ -34,6 +40,7 @@ from fedcausal.protocol.settings import SearchSettings, Thresholds, override_set
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
 from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints
+from fedcausal.web.effect_list import EffectList
 
 if TYPE_CHECKING:
     import networkx
@@ -289,17 +296,75 @@ class Client:
         return self._call_slow(endpoints.EXPLAIN_PAIR, request, search_id=search_id)
 
     def estimate_effects(
-        self, exposure: str, outcome: str, given: Iterable[str] = (), search_id: str = api.LATEST
-    ) -> list[Effect]:
-        """Return signed effects in clinical units, by site and combined. This costs no budget."""
-        request = endpoints.EffectRequest(exposure, outcome, _sort_names(given))
-        return self._call_slow(endpoints.ESTIMATE_EFFECTS, request, search_id=search_id)
+        self,
+        exposure: str,
+        outcome: str,
+        given: Iterable[str] = (),
+        search_id: str = api.LATEST,
+        *,
+        measure: str | None = None,
+        by: str | None = None,
+        negative_controls: Iterable[str] = (),
+        fit: bool = False,
+        share: float | None = None,
+    ) -> EffectList:
+        """Return signed effects in clinical units, by site and combined.
 
-    def find_adjustment(self, exposure: str, outcome: str, search_id: str = api.LATEST) -> Adjustment:
+        This costs no budget, unless `fit` asks the sites to fit the model. That takes `share` of their yearly
+        allowance, or by default what the width needs. `estimate_fit` returns the price beforehand.
+        """
+        request = build_effect_request(exposure, outcome, given, measure, by, negative_controls)
+        if share is not None and not fit:
+            raise InputError(f"share={share} needs fit=True")
+        if fit:
+            # A newer graph may be published during the fit.
+            search_id = self.get_graph(search_id).search_id if search_id == api.LATEST else search_id
+            self.run_fits(FitRequest((request,), share), search_id)
+        return self.request_effects(request, search_id)
+
+    def request_effects(self, request: EffectRequest, search_id: str = api.LATEST) -> EffectList:
+        return EffectList(self._call_slow(endpoints.ESTIMATE_EFFECTS, request, search_id=search_id))
+
+    def estimate_fit(self, request: FitRequest, search_id: str = api.LATEST) -> FitEstimate:
+        """Return the price and the predicted widths. Raise InputError if the fit would be refused."""
+        return self._call_slow(endpoints.ESTIMATE_FIT, request, search_id=search_id)
+
+    def run_fits(
+        self,
+        request: FitRequest,
+        search_id: str = api.LATEST,
+        on_progress: Callable[[FitStatus], None] | None = None,
+    ) -> list[FitStatus]:
+        """Submit the fits that are not stored yet, and wait for all of them, through any outage."""
+        statuses = list(self._call_slow(endpoints.SUBMIT_FIT, request, search_id=search_id).fits)
+        for index, status in enumerate(statuses):
+            while status.state != "finished":
+                if on_progress:
+                    on_progress(status)
+                try:
+                    status = self._call(
+                        endpoints.GET_FIT, api.StatusRequest(_POLL_SECONDS), fit_id=status.fit_id
+                    )
+                except UnavailableError:
+                    time.sleep(_POLL_SECONDS)
+            statuses[index] = status
+        return statuses
+
+    def list_fits(self) -> list[FitStatus]:
+        """Newest first."""
+        return self._call(endpoints.LIST_FITS)
+
+    def find_adjustment(
+        self,
+        exposure: str,
+        outcome: str,
+        search_id: str = api.LATEST,
+        *,
+        assume_no_hidden_confounding: bool = False,
+    ) -> Adjustment:
         """Return whether the graph identifies the total effect, a valid set and the effect under it."""
-        return self._call_slow(
-            endpoints.FIND_ADJUSTMENT, api.PairRequest(exposure, outcome), search_id=search_id
-        )
+        request = endpoints.AdjustmentRequest(exposure, outcome, assume_no_hidden_confounding)
+        return self._call_slow(endpoints.FIND_ADJUSTMENT, request, search_id=search_id)
 
     def get_stability(self, search_id: str = api.LATEST) -> list[EdgeStability]:
         """Assess each adjacent pair. The first call waits for a repeat of the search without each site."""

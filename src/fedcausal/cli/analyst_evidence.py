@@ -1,4 +1,4 @@
-"""`fedcausal explain`, `test`, `effect`, `adjust`, `dossier` and `verify`."""
+"""`fedcausal explain`, `test`, `dossier` and `verify`."""
 
 import contextlib
 from pathlib import Path
@@ -45,6 +45,7 @@ def decide_test_command(
     """Test two variables for independence, under a graph's roster and thresholds. This costs no budget."""
     from fedcausal.cli.analyst_source import open_source
     from fedcausal.client import build_test_key
+    from fedcausal.effects.fit_messages import EffectRequest
     from fedcausal.evidence import wording
     from fedcausal.evidence.explanation.explainer import check_variables
     from fedcausal.evidence.releases import check_recomputable
@@ -61,41 +62,8 @@ def decide_test_command(
     print_line(" ".join([wording.describe_test(test, thresholds), *wording.describe_flags(test.flags)]))
     # The verdict stands even if no site supports a signed estimate.
     with contextlib.suppress(InputError):
-        for effect in source.estimate_effects(x, y, given):
+        for effect in source.estimate_effects(EffectRequest(x, y, tuple(given))):
             print_line(f"{effect.title}: {effect.sentence}")
-
-
-def estimate_effects_command(
-    exposure: str,
-    outcome: str,
-    given: GivenOption = None,
-    graph: GraphOption = "latest",
-    credential: CredentialOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Estimate an odds ratio or a slope per unit, by site and combined. This costs no budget."""
-    from fedcausal.cli.analyst_explanation import print_effects
-    from fedcausal.cli.analyst_source import open_source
-
-    effects = open_source(graph, credential).estimate_effects(
-        exposure, outcome, split_names(",".join(given or []))
-    )
-    print_json(effects) if as_json else print_effects(effects)
-
-
-def adjust_command(
-    exposure: str,
-    outcome: str,
-    graph: GraphOption = "latest",
-    credential: CredentialOption = None,
-    as_json: JsonOption = False,
-) -> None:
-    """Say whether the graph identifies a total effect, and give a valid adjustment set that sites hold."""
-    from fedcausal.cli.analyst_explanation import print_adjustment
-    from fedcausal.cli.analyst_source import open_source
-
-    adjustment = open_source(graph, credential).find_adjustment(exposure, outcome)
-    print_json(adjustment) if as_json else print_adjustment(adjustment)
 
 
 def write_dossier_command(

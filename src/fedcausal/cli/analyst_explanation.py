@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from fedcausal.cli.analyst_output import print_heading, print_line, print_table
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.results import Effect, Interval
-from fedcausal.effects.wording import format_interval
+from fedcausal.effects.wording import describe_totals, format_interval, format_totals
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.findings import ExplainedTest
 from fedcausal.evidence.wording import MARK_LEGEND
@@ -32,6 +32,7 @@ def print_explanation(explanation: Explanation) -> None:
         print_line(f"Sites that hold both variables: {join_names(explanation.holding_sites)}.")
     for test in explanation.tests:
         _print_test(test)
+    print_effects(explanation.fitted_effects, "Fitted effects")
     print_effects(explanation.effects)
     for mark in explanation.marks:
         print_heading(f"{mark.mark.capitalize()} at {isolate_name(mark.variable)}")
@@ -66,13 +67,15 @@ def print_adjustment(adjustment: Adjustment) -> None:
     print_effects(adjustment.effects)
 
 
-def print_effects(effects: Sequence[Effect]) -> None:
+def print_effects(effects: Sequence[Effect], heading: str = "Effects") -> None:
     """A correlation gets one line, and an effect in clinical units a forest plot."""
     given = None
     for effect in effects:
         if effect.given != given:
             given = effect.given
-            print_heading(f"Effects adjusted for {join_names(given)}" if given else "Unadjusted effects")
+            print_heading(
+                f"{heading} adjusted for {join_names(given)}" if given else f"Unadjusted {heading.lower()}"
+            )
         print_line(f"{effect.title}: {effect.sentence}")
         is_alone = all(other is effect or other.given != given for other in effects)
         if effect.measure != "correlation" or is_alone:
@@ -92,12 +95,12 @@ def _print_test(test: ExplainedTest) -> None:
 
 
 def _print_forest_plot(effect: Effect) -> None:
-    axis = Axis([*effect.sites, effect.combined], effect.measure == "odds_ratio")
-    rows: list[tuple[str, float, Interval]] = [
-        (isolate_name(r.site), r.record_count, r) for r in effect.sites
+    axis = Axis([*effect.sites, effect.combined], effect.is_ratio)
+    rows: list[tuple[str, str, Interval]] = [
+        (isolate_name(r.site), format_totals([r]), r) for r in effect.sites
     ]
     if len(rows) > 1:
-        rows.append(("Combined", sum(row.record_count for row in effect.sites), effect.combined))
+        rows.append(("Combined", format_totals(effect.sites), effect.combined))
 
     def draw_interval(interval: Interval) -> str:
         values = axis.null_value, interval.lower, interval.estimate, interval.upper
@@ -107,8 +110,8 @@ def _print_forest_plot(effect: Effect) -> None:
         return "".join(cells)
 
     print_table(
-        ("Site", "Records", "Estimate (95% interval)", f"| is {axis.null_value:g}"),
-        [(name, f"{count:,.0f}", format_interval(row), draw_interval(row)) for name, count, row in rows],
+        ("Site", describe_totals(effect.sites), "Estimate (95% interval)", f"| is {axis.null_value:g}"),
+        [(name, totals, format_interval(row), draw_interval(row)) for name, totals, row in rows],
     )
     for description, sites in group_absent_sites(effect.absent_sites).items():
         print_line(f"Not shown ({description}): {join_names(sites)}", style="dim")

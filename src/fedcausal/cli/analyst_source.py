@@ -7,6 +7,7 @@ from fedcausal.api.endpoints import LATEST
 from fedcausal.cli.analyst_output import format_time, print_warning
 from fedcausal.client import CREDENTIAL_VARIABLE, Client
 from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import Explanation
@@ -27,10 +28,10 @@ class ClusterSource:
     input_paths: tuple[Path, ...] = ()
 
     def __init__(self, client: Client, search_id: str) -> None:
-        self._client = client
+        self.client = client
         graph = client.get_graph(search_id)
         # Later requests name the search, so that a newer publication cannot mix with this one.
-        self._search_id = graph.search_id
+        self.search_id = graph.search_id
         self.document = graph.document
         self.title = f"Search {graph.search_id}, published {format_time(graph.published_at)}"
         if graph.possibly_not_latest:
@@ -40,26 +41,28 @@ class ClusterSource:
             )
 
     def get_roster(self) -> Roster | None:
-        return self._client.get_roster(self._search_id)
+        return self.client.get_roster(self.search_id)
 
     def explain_pair(self, x: str, y: str) -> Explanation:
-        return self._client.explain_pair(x, y, self._search_id)
+        return self.client.explain_pair(x, y, self.search_id)
 
-    def estimate_effects(self, exposure: str, outcome: str, given: Sequence[str]) -> list[Effect]:
-        return self._client.estimate_effects(exposure, outcome, given, self._search_id)
+    def estimate_effects(self, request: EffectRequest) -> list[Effect]:
+        return self.client.request_effects(request, self.search_id)
 
-    def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
-        return self._client.find_adjustment(exposure, outcome, self._search_id)
+    def find_adjustment(self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool) -> Adjustment:
+        return self.client.find_adjustment(
+            exposure, outcome, self.search_id, assume_no_hidden_confounding=assumes_no_hidden_confounding
+        )
 
     def write_dossier(self, x: str, y: str, path: Path) -> None:
-        self._client.download_dossier(x, y, path, self._search_id)
+        self.client.download_dossier(x, y, path, self.search_id)
 
     def get_stability(self) -> list[EdgeStability]:
-        return self._client.get_stability(self._search_id)
+        return self.client.get_stability(self.search_id)
 
     def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[TestSummary]:
         return [
-            test.summary for test in self._client.decide_tests(self.document.roster_version, keys, thresholds)
+            test.summary for test in self.client.decide_tests(self.document.roster_version, keys, thresholds)
         ]
 
 
@@ -78,11 +81,11 @@ class FileSource:
     def explain_pair(self, x: str, y: str) -> Explanation:
         return self._graph.explainer.explain_pair(x, y)
 
-    def estimate_effects(self, exposure: str, outcome: str, given: Sequence[str]) -> list[Effect]:
-        return self._graph.explainer.estimate_effects(exposure, outcome, given)
+    def estimate_effects(self, request: EffectRequest) -> list[Effect]:
+        return self._graph.explainer.estimate_effects(request)
 
-    def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
-        return self._graph.explainer.find_adjustment(exposure, outcome)
+    def find_adjustment(self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool) -> Adjustment:
+        return self._graph.explainer.find_adjustment(exposure, outcome, assumes_no_hidden_confounding)
 
     def write_dossier(self, x: str, y: str, path: Path) -> None:
         from fedcausal.web.dossier import render_dossier

@@ -2,11 +2,13 @@
 
 import contextlib
 import time
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedcausal.cli.analyst_effects import create_fit_reporter, parse_fit_options
 from fedcausal.cli.analyst_options import create_output_directory, with_search_settings
 from fedcausal.cli.analyst_output import print_line, print_table, print_warning
 from fedcausal.cli.analyst_progress import ProgressDisplay
@@ -15,9 +17,11 @@ from fedcausal.runtime.garbage_collection import defer_collection
 
 if TYPE_CHECKING:
     from fedcausal.discovery.result import Progress
+    from fedcausal.effects.fit_messages import EffectRequest
     from fedcausal.protocol.graph_document import GraphDocument
     from fedcausal.protocol.settings import SearchSettings
     from fedcausal.simulation.faults import Fault
+    from fedcausal.simulation.local_search import LocalSearch
     from fedcausal.simulation.local_study import LocalStudy
 
 StudyArgument = Annotated[
@@ -65,10 +69,27 @@ def run_command(
     cluster_directory: Annotated[
         Path | None, typer.Option(help="Keep the nodes' state and logs in this new directory.")
     ] = None,
+    fits: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--fit",
+            metavar="EXPOSURE,OUTCOME[,COVARIATE...]",
+            help="After the search, fit this effect at the sites. Several fits share one allowance.",
+        ),
+    ] = None,
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study with 3 replicas and one process for each site, then stop them."""
-    _run_study(study_directory, output_directory, settings, seed, fault_seed, cluster_directory, threads)
+    _run_study(
+        study_directory,
+        output_directory,
+        settings,
+        seed,
+        fault_seed,
+        cluster_directory,
+        threads,
+        parse_fit_options(fits or []),
+    )
     _warn_about_seed(seed)
 
 
@@ -216,8 +237,10 @@ def _run_study(
     fault_seed: int | None = None,
     cluster_directory: Path | None = None,
     thread_count: int | None = None,
+    effect_requests: Sequence["EffectRequest"] = (),
 ) -> None:
     from fedcausal.discovery.validation import check_settings
+    from fedcausal.evidence.explanation.explainer import check_variables
     from fedcausal.graph.phrases import format_count
     from fedcausal.simulation.faults import FaultInjector
     from fedcausal.simulation.local_cluster import create_local_cluster
@@ -226,6 +249,8 @@ def _run_study(
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary)
+    for request in effect_requests:
+        check_variables(request.list_questions()[0].names, study.dictionary.names)
     _check_outside_sites(study_directory, output_directory, cluster_directory)
     create_output_directory(output_directory)
     site_count_text = format_count(len(study.site_paths), "site")
@@ -246,11 +271,42 @@ def _run_study(
         search.submit(settings)
         with faults:
             status = search.wait_for_graph(display.show_status)
+            _fit_effects(search, effect_requests)
         graph = search.download_results(output_directory)
     print_table(
         ["phase", "seconds"], ((name, f"{t:.2f}") for name, t in status.progress.phase_seconds.items())
     )
     _print_summary(graph, study_directory, output_directory)
+
+
+def _fit_effects(search: "LocalSearch", requests: Sequence["EffectRequest"]) -> None:
+    """A refused fit leaves the graph and the other fits as they are."""
+    from fedcausal.cli.analyst_explanation import print_effects
+    from fedcausal.effects.fit_messages import FitRequest
+
+    @contextlib.contextmanager
+    def warn_about_refusal(request: "EffectRequest") -> Iterator[None]:
+        try:
+            yield
+        except InputError as error:
+            print_warning(f"no fit of {request.exposure!r} on {request.outcome!r}: {error}")
+
+    accepted = []
+    for request in requests:
+        with warn_about_refusal(request):
+            search.estimate_fit(FitRequest((request,)))
+            accepted.append(request)
+    if not accepted:
+        return
+    try:
+        for sentence in search.estimate_fit(FitRequest(tuple(accepted))).sentences:
+            print_line(sentence, stderr=True)
+        search.run_fits(FitRequest(tuple(accepted)), create_fit_reporter())
+    except InputError as error:
+        return print_warning(f"the fits cannot share one allowance, so ask for fewer: {error}")
+    for request in accepted:
+        with warn_about_refusal(request):
+            print_effects(search.request_effects(request), "Fitted effects")
 
 
 def _warn_about_columns(study: "LocalStudy") -> None:

@@ -9,7 +9,16 @@ from typing import Annotated
 
 import typer
 
-from fedcausal.cli import analyst_evidence, analyst_graph, analyst_search, data, local, operator, site
+from fedcausal.cli import (
+    analyst_effects,
+    analyst_evidence,
+    analyst_graph,
+    analyst_search,
+    data,
+    local,
+    operator,
+    site,
+)
 from fedcausal.cli.analyst_output import print_line
 from fedcausal.cli.repeated_options import refuse_repeated_options
 from fedcausal.protocol.errors import FedcausalError, InputError
@@ -46,8 +55,9 @@ app.add_typer(analyst_search.search_app, name="search", rich_help_panel=_ANALYST
 app.add_typer(analyst_graph.graph_app, name="graph", rich_help_panel=_ANALYST_PANEL)
 app.command("explain", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.explain_command)
 app.command("test", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.decide_test_command)
-app.command("effect", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.estimate_effects_command)
-app.command("adjust", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.adjust_command)
+app.command("effect", rich_help_panel=_ANALYST_PANEL)(analyst_effects.estimate_effects_command)
+app.command("adjust", rich_help_panel=_ANALYST_PANEL)(analyst_effects.adjust_command)
+app.command("fits", rich_help_panel=_ANALYST_PANEL)(analyst_effects.list_fits_command)
 app.command("dossier", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.write_dossier_command)
 app.command("verify", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.verify_command)
 app.add_typer(site.site_app, name="site", rich_help_panel=_DEPLOYMENT_PANEL)

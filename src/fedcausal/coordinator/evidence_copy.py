@@ -6,6 +6,7 @@ from pathlib import Path
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.evidence.bundle.archive import (
     ANSWER_PREFIX,
+    FIT_PREFIX,
     GRAPH_NAME,
     PLAN_PREFIX,
     TEST_PREFIX,
@@ -19,7 +20,9 @@ def compute_evidence_digest(bundle_path: Path) -> str:
     with BundleReader(bundle_path) as bundle:
         digests = bundle.manifest.digests
     names = sorted(
-        name for name in digests if name.startswith((ANSWER_PREFIX, GRAPH_NAME, PLAN_PREFIX, TEST_PREFIX))
+        name
+        for name in digests
+        if name.startswith((ANSWER_PREFIX, FIT_PREFIX, GRAPH_NAME, PLAN_PREFIX, TEST_PREFIX))
     )
     return compute_digest("".join(digests[name] for name in names).encode())
 

@@ -4,6 +4,7 @@ import asyncio
 import logging
 
 from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
+from fedcausal.coordinator.fits.run import FitSupervisor
 from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.run import SearchRun
@@ -39,6 +40,7 @@ class Leader:
             self.upgrade.upgrade_format,
             self.site_service.discard_idle_uploads,
             self._supervise_searches,
+            FitSupervisor(services, self.writer, self.site_service).supervise_fits,
         )
         self._tasks = [asyncio.create_task(repeat_duty(duty)) for duty in duties]
 

@@ -7,6 +7,7 @@ from contextlib import nullcontext, suppress
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
@@ -72,6 +73,8 @@ class Services:
         self.deletion_lock = asyncio.Lock()
         # Serializes the changes of the dictionary and of schedules, which are checked against each other.
         self.settings_lock = asyncio.Lock()
+        # Serializes the submissions of fits, which draw on one allowance.
+        self.fit_lock = asyncio.Lock()
         self._standby: Standby | None = None
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
@@ -113,10 +116,15 @@ class Services:
         ):
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
+    async def run_fit_task(self, task: messages.PlanFits | messages.AdvanceFit) -> bytes:
+        return await self._bulk_reader.run_task(task, self.handle_read_call)
+
     async def present_graph(
         self, task: messages.PresentGraph | messages.ExportGraph | messages.CompareGraphs
     ) -> bytes:
-        """Published graphs never change, so each result is computed once."""
+        """Published graphs never change, so each result is computed once. Only a report shows fits."""
+        if not (isinstance(task, messages.PresentGraph) and task.presentation == "report"):
+            task = replace(task, graph=replace(task.graph, fit_digests=()))
         return await self._presentations.get_value(task, lambda: self.run_export_task(task))
 
     async def encode_published_graph(self, graph: messages.GraphReference, local_only: bool) -> bytes:
@@ -137,7 +145,7 @@ class Services:
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         pair = PairRequest(*sorted((x, y)))
-        task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster, pair)
+        task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster, graph.fit_digests, pair)
         return await self._presentations.get_value(key, lambda: self.run_read_task(task))
 
     def build_graph_reference(
@@ -153,6 +161,7 @@ class Services:
             digest=publication.graph_digest,
             roster_version=status.roster_version,
             roster=self.get_roster_view(status.roster_version, publication.test_segment_count),
+            fit_digests=self.store.state.list_fit_digests(status.roster_version),
         )
 
     def build_search_task(self, status: SearchStatus) -> messages.RunSearch:

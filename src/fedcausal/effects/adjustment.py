@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import Literal
 
@@ -11,6 +12,7 @@ from fedcausal.effects.adjustment_criterion import AdjustmentProblem, PossibleGr
 from fedcausal.effects.results import Effect
 from fedcausal.graph.pairs import format_marks, isolate_name
 from fedcausal.graph.phrases import format_count, join_names, join_some_names
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, MarkName
 from fedcausal.protocol.roster import Roster
 
@@ -18,6 +20,11 @@ AdjustmentStatus = Literal["identified", "no_effect", "not_identified", "not_hel
 
 _ASSUMPTIONS = "This assumes that the graph is right, and that selection into the data adds no bias."
 _PC_ASSUMPTION = " The algorithm pc also assumes that no two variables have an unmeasured common cause."
+_REFUSAL_PREFIX = "There is no estimate: "
+_TIER_ASSUMPTION = (
+    "This is assumed, not shown by the graph: every common cause of {cause} and {result} is among the "
+    "variables that are known to precede {cause}."
+)
 
 
 class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,6 +38,15 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
     sites: tuple[str, ...] = ()
     sentences: tuple[str, ...]
     effects: tuple[Effect, ...] = ()
+    # The set follows from the tiers under that assumption, and the graph does not identify the effect.
+    assumes_no_hidden_confounding: bool = False
+
+    @property
+    def refusal_sentence(self) -> str:
+        return next((item for item in self.sentences if item.startswith(_REFUSAL_PREFIX)), "")
+
+    def add_refusal(self, cause: str) -> "Adjustment":
+        return msgspec.structs.replace(self, sentences=(*self.sentences, f"{_REFUSAL_PREFIX}{cause}."))
 
 
 class AdjustmentFinder:
@@ -47,7 +63,10 @@ class AdjustmentFinder:
         }
         self._record_counts = {site.name: site.noisy_record_count for site in sites}
 
-    def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
+    def find_adjustment(
+        self, exposure: str, outcome: str, preferred_sets: Iterable[frozenset[str]] = ()
+    ) -> Adjustment:
+        """Return the first of `preferred_sets` that is valid, or else a minimal set."""
         x, y = self._graph.indices[exposure], self._graph.indices[outcome]
         pair = 1 << x | 1 << y
         problem = AdjustmentProblem(self._graph, x, y, self._find_selectors(pair))
@@ -87,7 +106,15 @@ class AdjustmentFinder:
         if valid_set is None:
             reason = f"Every valid set fixes {cause}, which the dictionary derives from variables of the set."
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
-        given = self._reduce_set(problem, valid_set, pair)
+        preferred = (
+            given
+            for given in map(self._find_nodes, preferred_sets)
+            if given & permitted == given
+            and self._list_usable_sets(given, exposure) == [given]
+            and self._is_valid_set(problem, given, pair)
+            and self._list_sites(given | pair)
+        )
+        given = next(preferred, self._reduce_set(problem, valid_set, pair))
         sentence = f"{subject} is identified " + (
             f"by adjusting for {join_some_names(self._list_names(given))}."
             if given
@@ -101,6 +128,52 @@ class AdjustmentFinder:
             return build_result("not_held", sentence, reason, given=given)
         holders = f"All these variables are held by {format_count(site_count, 'site')}."
         return build_result("identified", sentence, holders, self._assumptions, given=given)
+
+    def assume_adjustment(self, exposure: str, outcome: str) -> Adjustment:
+        """Adjust for each variable that precedes the exposure, and may cause it or the outcome directly.
+
+        That set is valid if any set of preceding variables is (VanderWeele and Shpitser, Biometrics 2011).
+        """
+        graph = self._graph
+        x, y = graph.indices[exposure], graph.indices[outcome]
+        cause, result, pair = isolate_name(exposure), isolate_name(outcome), 1 << x | 1 << y
+        if not graph.has_tier(x):
+            raise InputError(
+                f"the assumption of no hidden confounding needs a tier for {cause}, in the dictionary or in "
+                "the search's knowledge"
+            )
+        preceding = graph.find_nondescendants(x)
+        if preceding >> y & 1:
+            return self.find_adjustment(exposure, outcome)
+        given = self._list_usable_sets(preceding & (graph.neighbors[x] | graph.neighbors[y]), exposure)[0]
+        names, sites = self._list_names(given), self._list_sites(given | pair)
+        subject = f"Assuming no hidden confounding, the total effect of {cause} on {result} is identified"
+        sentences = [
+            f"{subject} by adjusting for {join_some_names(names)}."
+            if given
+            else f"{subject} without adjustment.",
+            _TIER_ASSUMPTION.format(cause=cause, result=result),
+        ]
+        open_causes = graph.neighbors[x] & graph.find_possible_ancestors(1 << y) & ~preceding & ~pair
+        if unordered := [node for node in iterate_members(open_causes) if not graph.arrows[node] >> x & 1]:
+            listed = join_some_names([graph.names[node] for node in unordered])
+            sentences.append(f"The set leaves out {listed}, which may either precede or follow {cause}.")
+        is_held = bool(sites) or not self._site_variables
+        if not is_held:
+            sentences.append(f"But no site holds {join_names([exposure, outcome])} together with that set.")
+        return Adjustment(
+            exposure=exposure,
+            outcome=outcome,
+            status="identified" if is_held else "not_held",
+            given=names,
+            sites=sites,
+            sentences=tuple(sentences),
+            assumes_no_hidden_confounding=True,
+        )
+
+    def _find_nodes(self, names: Iterable[str]) -> int:
+        """A name that is not in the graph makes the set invalid: it has a node beyond all others."""
+        return sum({1 << self._graph.indices.get(name, len(self._graph.names)) for name in names})
 
     def _describe_bounds(self, x: int, y: int) -> list[str]:
         """A separation excludes only the effects above its bound, and so does the lack of a path."""

@@ -68,6 +68,7 @@ class PossibleGraph:
                 self.tails[node] |= (mark == "tail") << other
         # For each variable: those of earlier tiers.
         self._earlier = [0] * len(indices)
+        self._tiered = 0
         for knowledge in (graph.settings.knowledge, Knowledge(tuple(map(tuple, dictionary_tiers)))):
             self._apply_knowledge(knowledge, dictionary_names or self.names)
         for item in subgroups:
@@ -109,6 +110,7 @@ class PossibleGraph:
                 self._earlier[node] |= earlier
                 noneffects[node] = earlier | members * (index in knowledge.forbidden_within_tiers)
             earlier |= members
+        self._tiered |= earlier
         for cause, effect in set(knowledge.forbidden):
             for node in iterate_members(find_nodes(cause)):
                 noneffects[node] |= find_nodes(effect)
@@ -125,6 +127,9 @@ class PossibleGraph:
         """Return the variables that the tiers or an arrowhead at `node` rule out, and their ancestors."""
         excluded = self.arrows[node] & self.certain_neighbors[node] | self._earlier[node]
         return self._find_ancestors(excluded) & ~(1 << node)
+
+    def has_tier(self, node: int) -> bool:
+        return bool(self._tiered >> node & 1)
 
     def get_possible_children(self, node: int) -> int:
         return self._possible_children[node]

@@ -21,6 +21,9 @@ from fedcausal.queries.family.models import Model
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals, decode_time_marginals
 from fedcausal.queries.subgroups import find_selectors
 
+# Of the commonest level's records.
+MAX_MERGED_SHARE = 0.02
+
 
 @dataclass(frozen=True, eq=False)
 class ReleasedCohort:
@@ -48,6 +51,22 @@ class ReleasedCohort:
 
     def has_variables(self, names: Collection[str]) -> bool:
         return all(name in self.tables.marginals for name in names)
+
+    def has_merged_levels(self, name: str) -> bool:
+        """Return whether the levels that the count gate suppresses hold a notable share of the records.
+
+        A site gives those records the features of a released level.
+        """
+        marginal = self.get_marginal(name)
+        counts = marginal.level_counts
+        merged_count = self.cohort.noisy_record_count - marginal.observed_count - marginal.missing_count
+        noise = self.count_noise * math.sqrt(np.count_nonzero(counts) + 2)
+        return not counts.all() and merged_count > max(2 * noise, MAX_MERGED_SHARE * counts.max())
+
+    @property
+    def count_noise(self) -> float:
+        """About the standard deviation of the noise on a count of the marginal answer."""
+        return float(self.marginal_answer["noise_factor"][0]) * math.sqrt(len(self.cohort.variable_names))
 
 
 class Consortium:

@@ -173,17 +173,22 @@ def list_estimates(
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
         weights = build_contrast_weights(item.cohort, len(true_step))
         # The error of the information multiplies the step. The cohorts share much of it.
-        error_variances = (weights @ steps.inverses[row]) ** 2 @ steps.information_variances[row] @ true_step**2
+        error_variances = (
+            (weights @ steps.inverses[row]) ** 2 @ steps.information_variances[row] @ true_step**2
+        )
         biases = _SHARED_ERROR_SHARE * NORMAL_QUANTILE * np.sqrt(error_variances)
         if is_ratio(estimand.measure):
             biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
         covariances, predicted = (
-            weights @ matrices[row] @ weights.T for matrices in (steps.covariances, steps.predicted_covariances)
+            weights @ matrices[row] @ weights.T
+            for matrices in (steps.covariances, steps.predicted_covariances)
         )
-        is_usable = weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1)
+        is_usable = np.asarray(weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1))
         values = weights @ (equations.start + steps.steps[row])
         estimates.append(
-            CohortEstimate(item.cohort, item.sums.record_count, values, covariances, predicted, is_usable, biases)
+            CohortEstimate(
+                item.cohort, item.sums.record_count, values, covariances, predicted, is_usable, biases
+            )
         )
     return estimates
 

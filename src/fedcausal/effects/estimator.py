@@ -10,6 +10,7 @@ from fedcausal.effects.fit_records import Fit, select_fits
 from fedcausal.effects.models import Scope, find_scope, is_numeric
 from fedcausal.effects.moment_effects import MomentEstimator
 from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
+from fedcausal.effects.sensitivity import calibrate_effect
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerSource
@@ -34,7 +35,9 @@ class EffectEstimator:
         self.families = FamilyEstimator(self.consortium, cast(PlanSource, source))
         self.moments = MomentEstimator(self.consortium)
 
-    def estimate_effects(self, question: EffectQuestion, max_count: int = MAX_CONTRAST_COUNT) -> list[Effect]:
+    def estimate_effects(
+        self, question: EffectQuestion, max_count: int = MAX_CONTRAST_COUNT, suggests_set: bool = True
+    ) -> list[Effect]:
         """Return at least one effect, or raise EffectRefusedError with the cause."""
         scope = find_scope(self.consortium, question)
         results = [fit.result for fit in select_fits(self.fits, question) if fit.result]
@@ -50,8 +53,36 @@ class EffectEstimator:
             raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
         raise EffectRefusedError(
             f"no stored regression gives this effect, and the sites' covariances {obstacle}; "
-            f"`effect --fit` fits it at the sites, for part of their yearly allowance{self._suggest_set(scope)}"
+            "`effect --fit` fits it at the sites, for part of their yearly allowance"
+            + (self._suggest_set(scope) if suggests_set else "")
         )
+
+    def answer_questions(self, questions: Sequence[EffectQuestion]) -> list[Effect]:
+        """Return the effects of the first question, calibrated by those of the others, which follow."""
+        effects, controls = self.estimate_effects(questions[0]), []
+        for question in questions[1:]:
+            try:
+                controls += self.estimate_effects(question)
+            except EffectRefusedError as error:
+                raise EffectRefusedError(
+                    f"negative control {isolate_name(question.outcome)}: {error}"
+                ) from error
+        return [*(calibrate_effect(effect, controls) for effect in effects), *controls]
+
+    def list_free_sets(self, exposure: str, outcome: str) -> list[frozenset[str]]:
+        """Return the covariates of the pair's stored fits, then those of the outcome's families."""
+        questions = [fit.plan.estimand.question for fit in self.fits]
+        sets = [frozenset(item.given) for item in questions if item.names == (exposure, outcome, *item.given)]
+        sets += [names - {exposure} for names in self.families.list_regressor_sets(outcome)]
+        return list(dict.fromkeys(sets))
+
+    def list_fitted_effects(self, x: str, y: str) -> list[Effect]:
+        """Return the effects of every stored fit of either variable on the other."""
+        questions = dict.fromkeys(fit.plan.estimand.question for fit in self.fits)
+        fits = (
+            fit for item in questions if {*item.names[:2]} == {x, y} for fit in select_fits(self.fits, item)
+        )
+        return [effect for fit in fits if fit.result for effect in fit.result.effects]
 
     def _suggest_set(self, scope: Scope) -> str:
         question = scope.question

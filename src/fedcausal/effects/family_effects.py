@@ -251,6 +251,9 @@ def _project_model(
     for name in {exposure_name, *covariates}.intersection(family.optional):
         if cohort.tables.get_missing_share(name) > _MAX_MISSING_SHARE:
             return None
+    for name in (exposure_name, *covariates):
+        if scope.get_variable(name).type == "categorical" and cohort.has_merged_levels(name):
+            return None
     main_terms = _list_main_terms(family, exposure_name)
     loadings, misfits = _fit_functions(cohort, list(main_terms.values()), exposure.features)
     kept_indices = [
@@ -287,7 +290,7 @@ def _fit_functions(
     else:
         codes, weights = np.arange(len(marginal.level_counts)), marginal.level_counts.astype(np.float64)
         indicators = [target.values for target in targets if isinstance(target, Levels)]
-        values = 1.0 * codes[:, None] if is_numeric(marginal.variable) else np.transpose(indicators)
+        values = np.array([codes] if is_numeric(marginal.variable) else indicators, np.float64).T
     tables = map(cohort.tables.get_table, features)
     basis = np.transpose([table.unit * table.integers[codes] if table else 0.0 * codes for table in tables])
     basis, values = (
@@ -319,11 +322,12 @@ def _reduce_equations(
     score_variances = squares.T @ (
         np.where(is_released, full.score_variances, 0.0) + information_variances @ removed**2
     )
-    is_known = (squares.T @ ~is_pair_released @ squares == 0) & np.outer(*[squares.any(axis=0)] * 2)
+    is_used = np.asarray(squares.any(axis=0))
+    is_known = (squares.T @ ~is_pair_released @ squares == 0) & np.outer(is_used, is_used)
     reduced = ScoreEquations(
         start,
         columns.T @ (full.scores + full.information @ removed),
-        np.where(squares.any(axis=0), score_variances, np.inf),
+        np.where(is_used, score_variances, np.inf),
         columns.T @ full.information @ columns,
         np.where(is_known, squares.T @ information_variances @ squares, np.inf),
         np.sqrt(squares.T @ full.scales**2),

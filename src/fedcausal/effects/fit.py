@@ -5,7 +5,7 @@ the price, and only its answers enter the estimate. So a fit never costs more th
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -57,22 +57,21 @@ def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:
     return Fit(plan, (*rounds, _plan_next_round(plan, rounds, items)))
 
 
-def run_fit(plan: FitPlan, source: AnswerSource, report_round: Callable[[Fit], None] | None = None) -> Fit:
+def run_fit(plan: FitPlan, source: AnswerSource) -> Fit:
     """Run all rounds against sites that always answer."""
     fit = start_fit(plan)
     while fit.result is None:
-        if report_round:
-            report_round(fit)
         fit = advance_fit(fit, source.get_answers(fit.rounds[-1].list_keys(plan)))
     return fit
 
 
-def read_round_answers(fit: Fit, round_index: int, source: AnswerSource) -> list[Arrays | None]:
-    """Return the stored answers of a round that has ended, as `advance_fit` takes them."""
-    fit_round = fit.rounds[round_index]
-    keys = fit_round.list_answered_keys(fit.plan)
-    answers = dict(zip(fit_round.answered_indices or (), source.get_answers(keys), strict=True))
-    return [answers.get(index) for index in range(len(fit.plan.cohorts))]
+def read_answers(
+    plan: FitPlan, fit_round: FitRound, indices: Sequence[int], source: AnswerSource
+) -> list[Arrays | None]:
+    """Return the stored answers of the cohorts `indices`, as `advance_fit` takes them."""
+    keys = fit_round.list_keys(plan)
+    answers = dict(zip(indices, source.get_answers([keys[index] for index in indices]), strict=True))
+    return [answers.get(index) for index in range(len(keys))]
 
 
 def _decode_sums(

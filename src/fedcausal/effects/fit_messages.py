@@ -1,5 +1,6 @@
 """Requests for effects and fits, and what the cluster reports about a fit."""
 
+from collections.abc import Iterable
 from typing import Annotated, Literal
 
 import msgspec
@@ -33,6 +34,26 @@ class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             EffectQuestion(self.exposure, outcome, self.given, self.measure, self.by)
             for outcome in dict.fromkeys((self.outcome, *self.negative_controls))
         ]
+
+
+def build_effect_request(
+    exposure: str,
+    outcome: str,
+    given: Iterable[str] = (),
+    measure: str | None = None,
+    by: str | None = None,
+    negative_controls: Iterable[str] = (),
+) -> EffectRequest:
+    """Validate a caller's values. One name may stand for a list, and `measure` may have hyphens."""
+    given, controls = (
+        [names] if isinstance(names, str) else list(names) for names in (given, negative_controls)
+    )
+    fields = {"exposure": exposure, "outcome": outcome, "given": sorted(set(given)), "by": by or ""}
+    fields |= {"measure": (measure or "").replace("-", "_"), "negative_controls": controls}
+    try:
+        return msgspec.convert(fields, EffectRequest)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid request for an effect: {error}") from error
 
 
 class FitRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -103,4 +124,6 @@ def summarize_fits(statuses: list[FitStatus], remaining_share: float) -> FitEsti
         f"The price is {100 * share:.3g}% of each site's yearly allowance for fits (rho {rho:.3g}, floor "
         f"share {floor_share:.3g}), of which {remaining_share:.0%} remains."
     )
-    return FitEstimate(tuple(statuses), share, remaining_share, (price if new else "This is free.", *sentences))
+    return FitEstimate(
+        tuple(statuses), share, remaining_share, (price if new else "This is free.", *sentences)
+    )

@@ -15,6 +15,8 @@ from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
 FIT_CODE_VERSION = 1
+# A fit goes without the sites that cannot take part, if they are at most this share of its sites.
+MAX_ABSENT_SITE_SHARE = 0.2
 
 
 class FitBudget(msgspec.Struct, frozen=True):
@@ -77,6 +79,8 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
     # Which of the question's models this is: a categorical outcome has one for each level but the reference.
     model_index: int
     model_count: int
+    # The site and id of each cohort whose marginals and moments shaped the model. They include `cohorts`.
+    sources: tuple[tuple[str, str], ...]
     # Without coefficients. Its first `main_term_count` terms are the exposure and the covariates themselves.
     family: Family
     main_term_count: int
@@ -107,10 +111,8 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
         Every round depends on all of its sites, so one that withholds its evidence conceals the whole fit.
         """
         cohorts = {(site.name, cohort.cohort_id) for site in roster.sites for cohort in site.cohorts}
-        return all(
-            (cohort.site, cohort.cohort_id) in cohorts and cohort.site not in withheld_sites
-            for cohort in self.cohorts
-        )
+        used = [*self.sources, *((cohort.site, cohort.cohort_id) for cohort in self.cohorts)]
+        return all(key in cohorts and key[0] not in withheld_sites for key in used)
 
 
 class FitRound(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,10 +1,12 @@
 """The regressions that answer a question, from the dictionary and the released marginals alone."""
 
+import dataclasses
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import product
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import terms, wording
@@ -15,11 +17,13 @@ from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.family_queries import Family, Feature, Levels, Spline, Term
+from fedcausal.protocol.family_queries import Family, Feature, Levels, Link, Spline, Term
 
 # The reference and the commonest other levels of an exposure or an outcome.
 MAX_REPORTED_LEVEL_COUNT = 25
-_LINKS: Mapping[Measure, str] = {"odds_ratio": "logit", "risk_ratio": "log", "risk_difference": "identity"}
+# Of the records.
+_MAX_MERGING_SHARE = 0.05
+_LINKS: Mapping[Measure, Link] = {"odds_ratio": "logit", "risk_ratio": "log", "risk_difference": "identity"}
 
 
 class Response(NamedTuple):
@@ -116,7 +120,7 @@ def list_responses(scope: Scope) -> list[Response]:
         selected = range(level, len(counts)) if is_numeric(outcome) else range(level, level + 1)
         # The odds of a level against the reference are those of a multinomial model (Begg and Gray, 1984).
         is_paired = measure == "odds_ratio" and not is_numeric(outcome)
-        family = Family(terms.build_indicator(outcome, selected), (), _LINKS[measure])  # type: ignore[arg-type]
+        family = Family(terms.build_indicator(outcome, selected), (), _LINKS[measure])
         compared = [levels[0], level] if is_paired else range(len(counts))
         if len(compared) < len(counts):
             family = replace(family, filters=(terms.build_indicator(outcome, compared),))
@@ -182,11 +186,37 @@ class Model:
             )
 
 
+def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
+    """Leave out the rare levels of the categorical regressors, and return the names of those that had any.
+
+    A level is rare if it is beyond the limit, or if cohorts with many of the records merge it with another.
+    """
+    permitted, names, question = dict(scope.permitted_levels), [], scope.question
+    weights = np.array([item.cohort.noisy_record_count for item in scope.cohorts])
+    for name in (question.exposure, *filter(None, [question.by]), *scope.covariates):
+        if scope.get_variable(name).type == "categorical":
+            is_merged = np.array(
+                [
+                    item.has_merged_levels(name) & (item.get_marginal(name).level_counts == 0)
+                    for item in scope.cohorts
+                ]
+            )
+            shares, levels = weights @ is_merged / weights.sum(), scope.rank_levels(name)
+            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE][
+                :MAX_REPORTED_LEVEL_COUNT
+            ]
+            if kept != levels or shares.max() > _MAX_MERGING_SHARE:
+                permitted[name] = set(kept)
+                names.append(name)
+    return dataclasses.replace(scope, permitted_levels=permitted), names
+
+
 def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> Model:
     """Return the model with all of its terms, which can exceed the limit of a query.
 
     `covariates` are those of `scope`, with the strongest confounders first.
     """
+    scope, restricted_names = _restrict_levels(scope)
     question, exposure = scope.question, build_exposure(scope)
     names, modifiers, suffixes = list(covariates), list[Feature](), [""]
     if question.by:
@@ -196,7 +226,9 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     features = {
         name: terms.list_covariate_features(scope.cohorts, scope.get_variable(name), scope.permitted_levels)
         for name in names
-    } | ({question.by: (modifiers, [])} if question.by else {})
+    }
+    if question.by:
+        features[question.by] = modifiers, []
     main_terms: list[Term] = [(feature,) for feature in exposure.features]
     main_terms += [(feature, modifier) for modifier in modifiers for feature in exposure.features]
     main_terms += [(feature,) for main, _ in features.values() for feature in main]
@@ -206,7 +238,7 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     family = replace(
         response.family,
         terms=(*main_terms, *terms.list_further_terms(features, nested_pairs)),
-        filters=_merge_filters([*response.family.filters, *_list_filters(scope)]),
+        filters=_merge_filters([*response.family.filters, *_list_filters(scope, restricted_names)]),
     )
     restriction, count = wording.describe_restrictions(scope.subgroups), len(exposure.labels)
     contrasts = tuple(
@@ -219,7 +251,8 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
         for index, (suffix, label) in enumerate(product(suffixes, exposure.labels))
     )
     lines = [item for item in (response.family.response, *exposure.features) if isinstance(item, Spline)]
-    notes = tuple(wording.describe_limits(scope.get_variable(item.variable), *item.knots) for item in lines)
+    notes = [wording.describe_limits(scope.get_variable(item.variable), *item.knots) for item in lines]
+    notes += [wording.describe_common_levels(name, len(scope.rank_levels(name))) for name in restricted_names]
     estimand = Estimand(
         question, response.measure, contrasts, float(response.share), tuple(filter(None, notes))
     )
@@ -235,18 +268,12 @@ def _list_modifier_levels(scope: Scope) -> list[int]:
     return levels
 
 
-def _list_filters(scope: Scope) -> Iterator[Levels]:
+def _list_filters(scope: Scope, restricted_names: Sequence[str]) -> Iterator[Levels]:
     """A site restricts the records to the outcome's subgroup by itself."""
     outcome_subgroups = scope.consortium.list_subgroups(scope.question.outcome)
-    for subgroup in scope.subgroups:
-        if subgroup not in outcome_subgroups:
-            levels = sorted(scope.permitted_levels[subgroup.selector])
-            yield terms.build_indicator(scope.get_variable(subgroup.selector), levels)
-    exposure = scope.get_variable(scope.question.exposure)
-    if not is_numeric(exposure):
-        levels = scope.rank_levels(exposure.name)[:MAX_REPORTED_LEVEL_COUNT]
-        if len(levels) < len(exposure.levels):
-            yield terms.build_indicator(exposure, levels)
+    selectors = [subgroup.selector for subgroup in scope.subgroups if subgroup not in outcome_subgroups]
+    for name in (*selectors, *restricted_names):
+        yield terms.build_indicator(scope.get_variable(name), sorted(scope.permitted_levels[name]))
 
 
 def _merge_filters(filters: Sequence[Levels]) -> tuple[Levels, ...]:

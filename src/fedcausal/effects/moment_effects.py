@@ -63,7 +63,7 @@ class MomentEstimator:
         names, dictionary = scope.question.names[:2], self._consortium.dictionary
         variables = list(map(dictionary.get_index, names))
         counts = self._table.feature_counts[:, variables]
-        is_selected = [cohort in scope.cohorts for cohort in self._consortium.cohorts]
+        is_selected = np.array([cohort in scope.cohorts for cohort in self._consortium.cohorts])
         if not len(rows := np.flatnonzero(counts.all(axis=1) & is_selected)):
             return []
         self.load_scales(names)
@@ -98,14 +98,13 @@ class MomentEstimator:
         for row, item in enumerate(cohorts):
             marginals, cohort = item.all_marginals, item.cohort
             indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
-            count_noise = float(item.marginal_answer["noise_factor"][0]) * math.sqrt(len(marginals))
             feature_maps = build_feature_maps(marginals, item.marginal_answer, indices)
             for index, feature_map in zip(indices, feature_maps, strict=True):
                 if len(feature_map.slots):
                     columns[marginals[index].variable.name][row] = CohortVariable(
                         marginals[index],
                         feature_map,
-                        count_noise,
+                        item.count_noise,
                         cohort.noisy_record_count,
                         cohort.noise_plan.min_record_count,
                     )

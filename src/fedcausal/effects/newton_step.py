@@ -66,8 +66,12 @@ def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     weights = 1 / (variances + _COHORT_DEVIATION**2)
     totals = np.maximum(_sum_other_cohorts(weights), 1e-12)
     means = _sum_other_cohorts(weights * observed) / totals
-    predicted, prior_variances = _shrink_entries(means, 1 / totals, identity, _estimate_prior(means, 1 / totals))
-    shrunk, remaining = _shrink_entries(observed, variances, predicted, prior_variances + _COHORT_DEVIATION**2)
+    predicted, prior_variances = _shrink_entries(
+        means, 1 / totals, identity, _estimate_prior(means, 1 / totals)
+    )
+    shrunk, remaining = _shrink_entries(
+        observed, variances, predicted, prior_variances + _COHORT_DEVIATION**2
+    )
     matrices = _raise_eigenvalues(
         np.where(is_used, [shrunk, predicted], identity), np.array([remaining, prior_variances]) * is_used
     )

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.fit import start_fit
-from fedcausal.effects.fit_records import Fit, FitBudget, FitPlan, select_fits
+from fedcausal.effects.fit_records import MAX_ABSENT_SITE_SHARE, Fit, FitBudget, FitPlan, select_fits
 from fedcausal.effects.models import find_scope
 from fedcausal.effects.prediction import Prediction, predict_models
 from fedcausal.effects.results import AbsentSite, EffectQuestion, EffectRefusedError, is_ratio
@@ -20,8 +20,6 @@ _MIN_PERCENTAGE = 2
 _SHARE_UNIT = 1e-4
 # A wider interval, in log odds or in deviations of the outcome, is not worth a charge.
 _MAX_MARGIN = 1.0
-# A fit goes without the sites that cannot take part, if they are at most this share of its sites.
-MAX_ABSENT_SITE_SHARE = 0.2
 
 
 def prepare_fits(

@@ -104,7 +104,9 @@ def _limit_terms(scope: Scope, model: Model) -> Model:
     is_detailed = information >= _MIN_DETAILED_INFORMATION * len(scope.cohorts)
     terms = [term for term in family.terms if is_detailed or _get_degree(term) <= _BASIC_DEGREE]
     term_count = min(main_count + int(information / _INFORMATION_PER_TERM), MAX_TERM_COUNT)
-    family = replace(family, terms=tuple(terms[:term_count]), complete_share=round(max(filter_share, 1e-3), 3))
+    family = replace(
+        family, terms=tuple(terms[:term_count]), complete_share=round(max(filter_share, 1e-3), 3)
+    )
     return dataclasses.replace(model, family=family)
 
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.effects.cohorts import MAX_MERGED_SHARE
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import is_numeric
 from fedcausal.effects.tails import extrapolate_variance
@@ -20,8 +21,6 @@ _POINT_WEIGHTS = np.exp(-(_NORMAL_SCORES**2) / 2)
 # Quantiles with fewer records beyond them than this many deviations of a count are mostly noise.
 _MIN_TAIL_TO_NOISE, _MAX_TRIMMED_SHARE = 5.0, 0.05
 _MIN_FITTED_TAIL_SHARE = 0.003
-# A level has no estimate in a cohort where suppressed levels add more than this share to its records.
-_MAX_MERGED_SHARE = 0.02
 # The ridge keeps a fit off directions that only the rounding of the features spans.
 _MIN_RIDGE = 1e-6
 # With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
@@ -76,8 +75,6 @@ class LevelScale(NamedTuple):
     # A level's indicator is `intercepts + coefficients @ features`.
     intercepts: Array
     coefficients: Array
-    # For each cohort: the odds that a record's level is suppressed.
-    merged_odds: Array
 
 
 Scale = NumericScale | LevelScale
@@ -190,7 +187,7 @@ def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> 
             counts[row] = cohort.marginal.level_counts
             merged_counts[row, counts[row].argmax()] = _count_merged_records(cohort)
             features[row] = _look_up_features(cohort.feature_map, np.arange(level_count), width)
-    is_merged = merged_counts > _MAX_MERGED_SHARE * counts
+    is_merged = merged_counts > MAX_MERGED_SHARE * counts
     by_count = np.argsort(-counts.sum(axis=0), kind="stable").tolist()
     reference = int((counts * ~is_merged).sum(axis=0).argmax())
     by_count.sort(key=lambda level: level != reference)
@@ -201,10 +198,7 @@ def _build_level_scale(cohorts: Sequence[CohortVariable | None], width: int) -> 
     # A level without features of its own shares those of a more common one.
     own_fits = intercepts + (features[:, levels] * coefficients).sum(axis=2)
     is_released = (counts[:, levels] > 0) & (own_fits > 0.5) & ~is_merged[:, levels]
-    odds = merged_counts.sum(axis=1) / np.maximum(counts.sum(axis=1), 1)
-    return LevelScale(
-        levels, is_released, weights[:, levels], features[:, levels], intercepts, coefficients, odds
-    )
+    return LevelScale(levels, is_released, weights[:, levels], features[:, levels], intercepts, coefficients)
 
 
 def _count_merged_records(cohort: CohortVariable) -> int:

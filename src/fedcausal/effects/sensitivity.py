@@ -16,7 +16,7 @@ _MAX_RATIO = 1e100
 
 
 def compute_e_value(measure: Measure, interval: Interval, outcome_share: float) -> EValue | None:
-    """As in VanderWeele and Ding, Annals of Internal Medicine 2017, with their conversions to a risk ratio."""
+    """As in VanderWeele and Ding, Annals of Internal Medicine 2017, with their approximations."""
     if not is_ratio(measure):
         return None
 

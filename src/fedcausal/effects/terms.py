@@ -27,7 +27,7 @@ def build_indicator(variable: Variable, levels: Sequence[int]) -> Levels:
 def rank_levels(
     cohorts: Sequence[ReleasedCohort], variable: Variable, permitted: Mapping[str, set[int]]
 ) -> list[int]:
-    """Return the released levels within the subgroup. The reference is first: of two the first, else the mode."""
+    """Return the released levels within the subgroup. The first of two, or else the mode, is first."""
     counts = pool_level_counts(cohorts, variable.name)
     order = range(2) if len(counts) == 2 else np.argsort(-counts, kind="stable").tolist()
     return [level for level in order if counts[level] and level in permitted.get(variable.name, [level])]
@@ -80,7 +80,7 @@ def list_covariate_features(
     positions = np.arange(len(counts)).clip(min(levels), max(levels)) - min(levels)
     basis = np.polynomial.legendre.legvander(2 * positions / positions.max() - 1, CURVE_BASIS_SIZE)
     weights = np.sqrt([counts[level] / counts.sum() * (level in levels) for level in range(len(counts))])
-    triangle = np.linalg.qr(basis * weights[:, None], mode="r")
+    _, triangle = np.linalg.qr(basis * weights[:, None])
     values = (basis @ np.linalg.inv(triangle) * np.sign(triangle.diagonal())).T[1:].round(4).clip(-10, 10)
     polynomials = [Levels(variable.name, tuple(row)) for row in values.tolist()]
     return [*polynomials[:1]], [*polynomials[1:]]

@@ -3,7 +3,15 @@
 import math
 from collections.abc import Collection, Sequence
 
-from fedcausal.effects.results import AbsentSite, Effect, EffectSource, Interval, Measure
+from fedcausal.effects.results import (
+    AbsentSite,
+    Effect,
+    EffectSource,
+    Interval,
+    Measure,
+    SiteInterval,
+    is_ratio,
+)
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count, join_names, join_some_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
@@ -83,6 +91,20 @@ def format_interval(interval: Interval) -> str:
     return f"{estimate} ({lower} to {upper})"
 
 
+def describe_totals(sites: Sequence[SiteInterval]) -> str:
+    """Return the heading of `format_totals`."""
+    return "Records" if sites[0].event_count is None else "Records / events / person-time"
+
+
+def format_totals(sites: Sequence[SiteInterval]) -> str:
+    columns = zip(*((site.record_count, site.event_count, site.person_time) for site in sites), strict=True)
+    return " / ".join(f"{sum(column):,.0f}" for column in columns if None not in column)
+
+
+def describe_common_levels(name: str, level_count: int) -> str:
+    return f"It covers only the records in the {level_count} commonest levels of {isolate_name(name)}."
+
+
 def describe_combination(
     measure: Measure, combined: Interval, prediction: Interval | None, site_count: int
 ) -> str:
@@ -92,7 +114,7 @@ def describe_combination(
         sentence += ", at 1 site. The interval does not allow for differences between sites."
     else:
         sentence += f", as the mean over {format_count(site_count, 'site')}."
-    if measure == "odds_ratio" and (combined.lower == 0 or combined.upper == math.inf):
+    if is_ratio(measure) and (combined.lower == 0 or combined.upper == math.inf):
         sentence += " The interval is unbounded: a combination of the pair's values may have no records."
     elif prediction:
         _, lower, upper = _format_numbers(prediction)

@@ -4,6 +4,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from fedcausal.effects.fit_records import Fit
 from fedcausal.evidence.bundle.archive import BundleReader
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import PairExplainer
@@ -34,6 +35,7 @@ class LocalGraph:
         self.bundle_path: Path | None = None
         self.roster: Roster | None = None
         self.withheld_sites: tuple[str, ...] = ()
+        self.fits: list[Fit] = []
         is_bundle = self.path.suffix == ".zip"
         if not is_bundle:
             self.document = read_graph_file(self.path)
@@ -43,7 +45,7 @@ class LocalGraph:
                 bundled_document = bundle.read_graph()
                 if is_bundle or bundled_document == self.document:
                     self.bundle_path, self.roster = bundle_path, bundle.read_roster()
-                    self.withheld_sites = bundle.manifest.withheld_sites
+                    self.withheld_sites, self.fits = bundle.manifest.withheld_sites, bundle.read_fits()
                     # A bundle of format 1 names the withheld sites, but its graph conceals nothing.
                     self.document = Concealment(self.roster, self.withheld_sites).conceal_graph(
                         bundled_document
@@ -61,4 +63,4 @@ class LocalGraph:
     @cached_property
     def explainer(self) -> PairExplainer:
         inspector = self.inspector if self.roster and is_recomputable(self.roster) else None
-        return PairExplainer(self.document, inspector, self.withheld_sites, self.roster)
+        return PairExplainer(self.document, inspector, self.withheld_sites, self.roster, self.fits)

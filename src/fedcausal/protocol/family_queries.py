@@ -99,7 +99,6 @@ class Family(_Record, frozen=True):
     optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
     # For the log link: the person-time that multiplies the fitted rate. It is not centered.
     exposure: Spline | None = None
-    filters: tuple[Levels, ...] = ()
 
     # The next four fields only divide the noise among the sums. Wrong values cost precision, not privacy.
     # The expected standard deviation of the residual, relative to that of the response.

@@ -7,6 +7,8 @@ from typing import TypeVar
 
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.client import Client
+from fedcausal.effects.fit_messages import EffectRequest, FitEstimate, FitRequest, FitStatus
+from fedcausal.effects.results import Effect
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.settings import SearchSettings
@@ -54,6 +56,19 @@ class LocalSearch:
                 SEARCH_ID, check_status, on_outage=lambda _: self._cluster.check_nodes()
             )
         )
+
+    def estimate_fit(self, request: FitRequest) -> FitEstimate:
+        return self._call_cluster(lambda: self._client.estimate_fit(request, SEARCH_ID))
+
+    def run_fits(self, request: FitRequest, report_status: Callable[[FitStatus], None]) -> None:
+        def check_status(status: FitStatus) -> None:
+            report_status(status)
+            self._cluster.check_nodes()
+
+        self._call_cluster(lambda: self._client.run_fits(request, SEARCH_ID, check_status))
+
+    def request_effects(self, request: EffectRequest) -> list[Effect]:
+        return self._call_cluster(lambda: self._client.request_effects(request, SEARCH_ID))
 
     def download_results(self, output_directory: Path) -> GraphDocument:
         return self._call_cluster(lambda: self._client.download_results(SEARCH_ID, output_directory)).document

@@ -4,8 +4,9 @@ from typing import Literal
 
 import msgspec
 
-from fedcausal.api.endpoints import Endpoint, Name, PairRequest
+from fedcausal.api.endpoints import Endpoint, Name, PairRequest, StatusRequest
 from fedcausal.effects.adjustment import Adjustment
+from fedcausal.effects.fit_messages import EffectRequest, FitEstimate, FitRequest, FitStatus
 from fedcausal.effects.results import Effect
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
@@ -25,10 +26,9 @@ class ExportRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     undetermined_as: UndeterminedAs = "edge"
 
 
-class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    exposure: str
-    outcome: str
-    given: tuple[str, ...] = ()
+class AdjustmentRequest(PairRequest, frozen=True):
+    # Take the set from the tiers, whether or not the graph identifies the effect.
+    assumes_no_hidden_confounding: bool = False
 
 
 class ExportResponse(msgspec.Struct, frozen=True):
@@ -48,8 +48,12 @@ GET_GRAPH_VIEW: Endpoint[None, GraphView] = Endpoint(
 EXPLAIN_PAIR: Endpoint[PairRequest, Explanation] = Endpoint(
     "GET", "/v1/graphs/{search_id}/explanation", "Explain a pair of variables", PairRequest, Explanation
 )
-FIND_ADJUSTMENT: Endpoint[PairRequest, Adjustment] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/adjustment", "Find an adjustment set for x on y", PairRequest, Adjustment
+FIND_ADJUSTMENT: Endpoint[AdjustmentRequest, Adjustment] = Endpoint(
+    "GET",
+    "/v1/graphs/{search_id}/adjustment",
+    "Find an adjustment set for x on y",
+    AdjustmentRequest,
+    Adjustment,
 )
 ESTIMATE_EFFECTS: Endpoint[EffectRequest, list[Effect]] = Endpoint(
     "POST",
@@ -57,6 +61,33 @@ ESTIMATE_EFFECTS: Endpoint[EffectRequest, list[Effect]] = Endpoint(
     "Estimate effects from stored answers",
     EffectRequest,
     list[Effect],
+)
+GET_EFFECTS_HTML: Endpoint[EffectRequest, bytes] = Endpoint(
+    "POST",
+    "/v1/graphs/{search_id}/effects.html",
+    "Get effects as forest plots, for the web app",
+    EffectRequest,
+    bytes,
+)
+ESTIMATE_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
+    "POST",
+    "/v1/graphs/{search_id}/fit-estimate",
+    "Get a fit's price, without a charge",
+    FitRequest,
+    FitEstimate,
+)
+SUBMIT_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
+    "POST",
+    "/v1/graphs/{search_id}/fits",
+    "Fit effects at the sites; a repeat is free",
+    FitRequest,
+    FitEstimate,
+)
+LIST_FITS: Endpoint[None, list[FitStatus]] = Endpoint(
+    "GET", "/v1/fits", "List the fits, newest first", None, list[FitStatus]
+)
+GET_FIT: Endpoint[StatusRequest, FitStatus] = Endpoint(
+    "GET", "/v1/fits/{fit_id}", "Get a fit's status", StatusRequest, FitStatus
 )
 GET_STABILITY: Endpoint[None, list[EdgeStability]] = Endpoint(
     "GET", "/v1/graphs/{search_id}/stability", "Assess every edge's stability", None, list[EdgeStability]

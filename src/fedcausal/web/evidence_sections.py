@@ -6,6 +6,7 @@ Every `details` element is open. The panel closes those with `data-collapsed`, a
 
 import json
 from collections.abc import Sequence
+from itertools import groupby
 
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.results import Effect, Interval, SiteInterval
@@ -53,6 +54,10 @@ def create_evidence(explanation: Explanation, min_effect: float) -> Html:
         "div",
         create_paragraphs(explanation.notices, "notice"),
         create_paragraphs([*explanation.paragraphs, explanation.support_sentence]),
+        create_section(
+            "Fitted models",
+            create_effect_groups(explanation.fitted_effects) if explanation.fitted_effects else None,
+        ),
         # An unresolved edge leads with the test that put it in doubt, and a separated pair with its test.
         (effects, tests[:1]) if explanation.status == "adjacent" else (tests[:1], effects),
         create_section("Why each mark is there", marks, marks and _create_note(MARK_LEGEND)),
@@ -93,7 +98,7 @@ def _count_sites(effects: Sequence[Effect]) -> int:
 
 def _create_effect_block(effect: Effect, is_collapsed: bool) -> Html:
     """The heading holds the combined estimate, so that it is visible while the plot is collapsed."""
-    axis = Axis([*effect.sites, effect.combined], effect.measure == "odds_ratio")
+    axis = Axis([*effect.sites, effect.combined], effect.is_ratio)
     plot = create_forest_plot(
         axis, effect.sites, effect.combined, effect.sentence, effect.prediction, effect.absent_sites
     )
@@ -106,6 +111,15 @@ def _create_effect_blocks(effects: Sequence[Effect], is_one_open: bool) -> list[
     effects = sorted(effects, key=lambda effect: effect.measure == "correlation")
     open_effect = max(effects, key=lambda effect: len(effect.sites), default=None) if is_one_open else None
     return [_create_effect_block(effect, effect is not open_effect) for effect in effects]
+
+
+def create_effect_groups(effects: Sequence[Effect]) -> Html:
+    """Return an open forest plot for each effect, after each change of the covariates."""
+    blocks = [
+        (_create_conditioning_set(given), [_create_effect_block(effect, False) for effect in group])
+        for given, group in groupby(effects, key=lambda effect: effect.given)
+    ]
+    return create_element("div", blocks, class_="evidence")
 
 
 def _create_effects_section(effects: Sequence[Effect]) -> Html | None:

@@ -7,7 +7,7 @@ import math
 from collections.abc import Iterable, Sequence
 
 from fedcausal.effects.results import AbsentSite, Interval, SiteInterval
-from fedcausal.effects.wording import format_interval
+from fedcausal.effects.wording import describe_totals, format_interval, format_totals
 from fedcausal.web.markup import Html, create_element, create_name, create_name_list, create_table
 from fedcausal.web.plot_axis import Axis
 
@@ -39,9 +39,8 @@ def create_forest_plot(
     for site in sites:
         size = 4 + 5 * math.sqrt(max(0.0, site.record_count) / max_count)
         square = f"M{-size / 2:.1f} {-size / 2:.1f}h{size:.1f}v{size:.1f}h{-size:.1f}z"
-        rows.append(renderer.create_row("plot-row", site.site, site, square, site.record_count))
-    total_count = sum(site.record_count for site in sites)
-    rows.append(renderer.create_row("combined", "Combined", combined, _DIAMOND, total_count))
+        rows.append(renderer.create_row("plot-row", site.site, site, square, format_totals([site])))
+    rows.append(renderer.create_row("combined", "Combined", combined, _DIAMOND, format_totals(sites)))
     if prediction:
         rows.append(renderer.create_row("prediction", "A further site", prediction))
     rows.append(renderer.create_ticks())
@@ -49,7 +48,12 @@ def create_forest_plot(
         text = f"{': each' if len(names) > 1 else ''} {description}."
         cell = create_element("td", create_name_list(names), text, colspan="4")
         rows.append(create_element("tr", cell, class_="absent"))
-    headings = "Site", "Logarithmic axis" if axis.is_ratio else "", "Estimate (interval)", "Records"
+    headings = (
+        "Site",
+        "Logarithmic axis" if axis.is_ratio else "",
+        "Estimate (interval)",
+        describe_totals(sites),
+    )
     table = create_table(headings, rows, "forest-plot")
     return create_element("figure", table, create_element("figcaption", caption))
 
@@ -66,7 +70,7 @@ class _RowRenderer:
         )
 
     def create_row(
-        self, class_name: str, label: str, row: Interval, marker: str = "", record_count: float | None = None
+        self, class_name: str, label: str, row: Interval, marker: str = "", totals: str = ""
     ) -> Html:
         lower, upper = self._format_position(row.lower), self._format_position(row.upper)
         drawing = f'{self._background}<line class="interval" x1="{lower}" x2="{upper}" y1="50%" y2="50%"/>'
@@ -76,10 +80,9 @@ class _RowRenderer:
             drawing += self._draw_symbol("interval", row.upper, _RIGHT_CHEVRON)
         if marker:
             drawing += self._draw_symbol("marker", row.estimate, marker)
-        count = "" if record_count is None else f"{record_count:,.0f}"
         return Html(
             f'<tr class="{class_name}"><td>{create_name(label)}</td><td>{_DRAWING_TAG}{drawing}</svg></td>'
-            f"<td>{format_interval(row)}</td><td>{count}</td></tr>"
+            f"<td>{format_interval(row)}</td><td>{totals}</td></tr>"
         )
 
     def create_ticks(self) -> Html:

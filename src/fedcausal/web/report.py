@@ -1,11 +1,12 @@
 """report.html: the web app's graph view, with its assets and data, in one file that makes no request."""
 
 import heapq
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.effects.fit_records import Fit
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
 from fedcausal.evidence.explanation.stability import EdgeStability
@@ -55,11 +56,12 @@ def render_report(
     inspector: Inspector | None = None,
     publication: Publication | None = None,
     withheld_sites: Collection[str] = (),
+    fits: Sequence[Fit] = (),
 ) -> str:
     """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`."""
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     view = build_graph_view(graph, roster, publication)
-    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster))
+    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster, fits))
     data = _ReportData(
         view=view,
         dossier_blocks=blocks,

@@ -1,4 +1,4 @@
-"""The leader's run of unfinished fits. A new leader repeats the current round, which the sites answer free."""
+"""The leader's run of unfinished fits. A new leader repeats the current round, which is free."""
 
 import asyncio
 import logging
@@ -28,7 +28,15 @@ logger = logging.getLogger(__name__)
 _ABSENT_SITE_TIMEOUT = 5.0
 # Waiting cannot bring the answer of a site that has failed for one of these reasons.
 _FINAL_REASONS = frozenset(
-    ["revoked", "withdrawn", "not_approved", "snapshot_changed", "over_budget", "invalid_query", "too_few_records"]
+    [
+        "revoked",
+        "withdrawn",
+        "not_approved",
+        "snapshot_changed",
+        "over_budget",
+        "invalid_query",
+        "too_few_records",
+    ]
 )
 
 
@@ -43,7 +51,9 @@ class FitSupervisor:
         try:
             while True:
                 state = self._store.state
-                active_ids = {key for key, fit in state.fits.items() if fit.is_active and not state.log.rollback}
+                active_ids = {
+                    key for key, fit in state.fits.items() if fit.is_active and not state.log.rollback
+                }
                 for fit_id in runs.keys() - active_ids:
                     runs.pop(fit_id).cancel()
                 for fit_id in active_ids - runs.keys():
@@ -74,7 +84,9 @@ class FitSupervisor:
         fit = await self._advance_fit(record, fit, keys, {item.name for item in failures})
         await self._commit_fit(record, fit, "finished" if fit.result else "running")
 
-    async def _collect_answers(self, fit: Fit, keys: Sequence[AnswerKey], timeout: float) -> list[ExcludedSite]:
+    async def _collect_answers(
+        self, fit: Fit, keys: Sequence[AnswerKey], timeout: float
+    ) -> list[ExcludedSite]:
         expected_sites = set(fit.plan.site_names)
         if len(fit.rounds) > 1 and not fit.rounds[-1].is_last:
             expected_sites = {key.site for key in fit.rounds[-2].list_answered_keys(fit.plan)}
@@ -86,7 +98,9 @@ class FitSupervisor:
             async with asyncio.TaskGroup() as group:
                 tasks = [
                     group.create_task(
-                        collector.collect_answers([key for key in keys if (key.site in expected_sites) == flag])
+                        collector.collect_answers(
+                            [key for key in keys if (key.site in expected_sites) == flag]
+                        )
                     )
                     for flag, collector in collectors.items()
                 ]

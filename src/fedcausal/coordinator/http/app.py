@@ -14,6 +14,7 @@ from starlette.routing import Mount, Route
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import (
     admin_routes,
+    fit_routes,
     graph_routes,
     rollback_routes,
     search_routes,
@@ -45,6 +46,7 @@ def create_app(node: Node) -> Starlette:
         site_routes.router,
         search_routes.router,
         graph_routes.router,
+        fit_routes.router,
         admin_routes.router,
         rollback_routes.router,
         web_app.router,

@@ -76,7 +76,9 @@ async def _plan_fits(
     task = messages.PlanFits(replace(graph, fit_digests=digests), request, budgets)
     fits = msgspec.json.decode(await context.node.services.run_fit_task(task), type=list[Fit])
     records = (context.state.fits.get(fit.plan.fit_id) for fit in fits)
-    statuses = [record.status if record else describe_fit(fit) for fit, record in zip(fits, records, strict=True)]
+    statuses = [
+        record.status if record else describe_fit(fit) for fit, record in zip(fits, records, strict=True)
+    ]
     remaining_share = statistics.median([budget.remaining_share for budget in budgets.values()] or [0.0])
     return fits, summarize_fits(statuses, round(remaining_share, 4))
 

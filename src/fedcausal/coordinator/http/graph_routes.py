@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 from typing import IO
 
+import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
@@ -15,6 +16,8 @@ from fedcausal.api import endpoints as api
 from fedcausal.coordinator.consent import allows_evidence, conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
+from fedcausal.effects.fit_messages import EffectRequest
+from fedcausal.effects.results import Effect
 from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.protocol.plans import collect_cohorts
@@ -22,6 +25,7 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.web import endpoints
 from fedcausal.web.dossier import render_dossier_from_json
+from fedcausal.web.evidence_sections import create_effect_groups
 
 router = Router()
 
@@ -31,50 +35,57 @@ _CHUNK_BYTES = 1 << 20
 @router.serve(api.GET_GRAPH, Consistency.PREFER_QUORUM)
 async def get_graph(context: Context) -> bytes:
     is_local = not context.has_quorum and context.path["search_id"] == api.LATEST
-    return await context.node.services.encode_published_graph(await _resolve_graph(context), is_local)
+    return await context.node.services.encode_published_graph(await resolve_graph(context), is_local)
 
 
 @router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)
 async def get_graph_roster(context: Context) -> Roster:
     _require_search_id(context)
-    return await context.node.store.read_roster((await _resolve_graph(context)).roster_version)
+    return await context.node.store.read_roster((await resolve_graph(context)).roster_version)
 
 
 @router.serve(endpoints.EXPLAIN_PAIR, Consistency.QUORUM, priority=Priority.INTERACTIVE)
 async def explain_pair(context: Context, pair: api.PairRequest) -> bytes:
-    return await context.node.services.explain_pair(await _resolve_graph(context), pair.x, pair.y)
+    return await context.node.services.explain_pair(await resolve_graph(context), pair.x, pair.y)
 
 
 @router.serve(endpoints.FIND_ADJUSTMENT, Consistency.QUORUM)
-async def find_adjustment(context: Context, pair: api.PairRequest) -> bytes:
+async def find_adjustment(context: Context, request: endpoints.AdjustmentRequest) -> bytes:
     return await context.node.services.run_read_task(
-        messages.FindAdjustment(await _resolve_graph(context), pair)
+        messages.FindAdjustment(await resolve_graph(context), request)
     )
 
 
 @router.serve(endpoints.ESTIMATE_EFFECTS, Consistency.QUORUM)
-async def estimate_effects(context: Context, request: endpoints.EffectRequest) -> bytes:
+async def estimate_effects(context: Context, request: EffectRequest) -> bytes:
     return await context.node.services.run_read_task(
-        messages.EstimateEffects(await _resolve_graph(context), request)
+        messages.EstimateEffects(await resolve_graph(context), request)
     )
+
+
+@router.serve(endpoints.GET_EFFECTS_HTML, Consistency.QUORUM)
+async def get_effects_html(context: Context, request: EffectRequest) -> Response:
+    effects = msgspec.json.decode(await estimate_effects(context, request), type=list[Effect])
+    content = await asyncio.to_thread(create_effect_groups, effects)
+    return Response(content, headers={"Cache-Control": "no-store"}, media_type="text/html")
 
 
 @router.serve(endpoints.GET_GRAPH_VIEW, Consistency.PREFER_QUORUM)
 async def get_graph_view(context: Context) -> bytes:
     return await context.node.services.present_graph(
-        messages.PresentGraph(await _resolve_graph(context), "view")
+        messages.PresentGraph(await resolve_graph(context), "view")
     )
 
 
 @router.serve(endpoints.GET_STABILITY, Consistency.QUORUM)
 async def get_stability(context: Context) -> bytes:
-    task = messages.PresentGraph(await _resolve_graph(context), "stability")
+    task = messages.PresentGraph(await resolve_graph(context), "stability")
     return await context.node.services.present_graph(task)
 
 
 @router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
 async def get_report(context: Context) -> Response:
-    task = messages.PresentGraph(await _resolve_graph(context), "report")
+    task = messages.PresentGraph(await resolve_graph(context), "report")
     content = await context.node.services.present_graph(task)
     return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
 
@@ -93,7 +104,7 @@ async def get_panel(context: Context, pair: api.PairRequest) -> Response:
 
 async def _render_dossier(context: Context, pair: api.PairRequest) -> str:
     # Both parts must be of one graph, even if 'latest' changes between the two reads.
-    context.path["search_id"] = (await _resolve_graph(context)).search_id
+    context.path["search_id"] = (await resolve_graph(context)).search_id
     explanation, view = await explain_pair(context, pair), await get_graph_view(context)
     return await asyncio.to_thread(render_dossier_from_json, view, explanation)
 
@@ -101,20 +112,20 @@ async def _render_dossier(context: Context, pair: api.PairRequest) -> str:
 @router.serve(endpoints.EXPORT_GRAPH, Consistency.PREFER_QUORUM)
 async def export_graph(context: Context, request: endpoints.ExportRequest) -> bytes:
     _require_search_id(context)
-    task = messages.ExportGraph(await _resolve_graph(context), request)
+    task = messages.ExportGraph(await resolve_graph(context), request)
     return await context.node.services.present_graph(task)
 
 
 @router.serve(endpoints.COMPARE_GRAPHS, Consistency.QUORUM)
 async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> bytes:
-    task = messages.CompareGraphs(await _resolve_graph(context, request.base), await _resolve_graph(context))
+    task = messages.CompareGraphs(await resolve_graph(context, request.base), await resolve_graph(context))
     return await context.node.services.present_graph(task)
 
 
 @router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
 async def get_evidence_bundle(context: Context) -> Response:
     await context.node.require_current_bundle_key()
-    async with write_temporary_bundle(context, await _resolve_graph(context)) as output:
+    async with write_temporary_bundle(context, await resolve_graph(context)) as output:
         # The file is unlinked now and freed when the response ends, however it ends.
         file = os.fdopen(os.dup(output.fileno()), "rb")
     headers = _build_download_headers("evidence.zip") | {
@@ -165,14 +176,14 @@ def _require_search_id(context: Context) -> None:
         raise UnavailableError("this replica has no quorum, so it cannot tell which graph is the latest")
 
 
-async def _resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
+async def resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
     context.check_search_id(search_id or "")
     graph = await _find_graph(context, search_id)
     if context.has_quorum:
         return await conceal_graph(context.node.store, graph)
     # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.
     site_names = tuple(sorted(context.state.get_roster(graph.roster_version).cohort_ranges))
-    return replace(graph, roster=replace(graph.roster, withheld_sites=site_names))
+    return replace(graph, roster=replace(graph.roster, withheld_sites=site_names), fit_digests=())
 
 
 async def _find_graph(context: Context, search_id: str | None) -> messages.GraphReference:

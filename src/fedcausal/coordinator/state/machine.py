@@ -8,7 +8,15 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.coordinator.state.commands import administration, plans, rollbacks, searches, signatures, sites
+from fedcausal.coordinator.state.commands import (
+    administration,
+    fits,
+    plans,
+    rollbacks,
+    searches,
+    signatures,
+    sites,
+)
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.log_history import (
     build_history_mark,
@@ -32,7 +40,7 @@ logger = logging.getLogger(__name__)
 
 _COMMAND_TYPES = [
     value
-    for module in (administration, plans, rollbacks, searches, signatures, sites)
+    for module in (administration, fits, plans, rollbacks, searches, signatures, sites)
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]

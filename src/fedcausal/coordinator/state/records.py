@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import msgspec
 
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
+from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
@@ -201,6 +202,24 @@ class SearchRecord(msgspec.Struct):
         return self.status.state not in FINAL_SEARCH_STATES
 
 
+class FitRecord(msgspec.Struct, frozen=True):
+    """It expires with the first of its cohorts."""
+
+    status: FitStatus
+    # Of the encoded `Fit`, and of the roster that it was planned on.
+    digest: str
+    roster_digest: str
+    # By site.
+    cohort_ids: dict[str, list[str]]
+    site_timeout: float
+    # The part of `status.share` that the ended rounds took.
+    spent_share: float = 0.0
+
+    @property
+    def is_active(self) -> bool:
+        return self.status.state != "finished"
+
+
 class ScheduleState(msgspec.Struct):
     schedule: Schedule
     # No search is due at or before this time.
@@ -293,6 +312,8 @@ class State(msgspec.Struct):
     encrypted_signing_key: bytes = b""
     # Since format 8.
     plans: PlanState = PlanState()
+    # By id, in order of submission.
+    fits: dict[str, FitRecord] = {}
     format_version: int = STATE_FORMAT_VERSION
 
     @property
@@ -339,6 +360,21 @@ class State(msgspec.Struct):
             if search.publication and search.replaces_official:
                 yield search
 
+    def list_fit_digests(self, roster_version: str, includes_active: bool = False) -> tuple[str, ...]:
+        """Return the fits whose cohorts may all be in the roster. `FitPlan.applies_to` decides that."""
+        ranges = self.get_roster(roster_version).cohort_ranges
+        return tuple(
+            fit.digest
+            for fit in self.fits.values()
+            if (includes_active or not fit.is_active)
+            and all(
+                site in ranges
+                and ranges[site][0] <= self.sites[site].cohorts[cohort_id].number <= ranges[site][1]
+                for site, cohort_ids in fit.cohort_ids.items()
+                for cohort_id in cohort_ids
+            )
+        )
+
     def find_pack_limit(self, roster_version: str) -> int:
         """Return the index at which the next pack must end, so that each graph keeps its exact prefix."""
         roster = self.rosters[roster_version]
@@ -366,6 +402,8 @@ class State(msgspec.Struct):
         for roster in self.rosters.values():
             digests.add(roster.digest)
             digests.update(roster.test_segments, roster.plan_inputs.content_digests)
+        for fit in self.fits.values():
+            digests.update((fit.digest, fit.roster_digest) if fit.is_active else (fit.digest,))
         for search in self.searches.values():
             if search.publication:
                 digests.add(search.publication.graph_digest)

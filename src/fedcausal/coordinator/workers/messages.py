@@ -10,11 +10,13 @@ from typing import Literal
 import msgspec
 
 from fedcausal.api.endpoints import PairRequest, TestPageRequest, TestRequest
+from fedcausal.effects.fit_messages import EffectRequest, FitRequest
+from fedcausal.effects.fit_records import FitBudget
 from fedcausal.evidence.bundle.archive import CohortKey, Signing
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
-from fedcausal.web.endpoints import EffectRequest, ExportRequest
+from fedcausal.web.endpoints import AdjustmentRequest, ExportRequest
 
 # The sizes of the message and of the attachment.
 HEADER = struct.Struct("<QQ")
@@ -63,6 +65,7 @@ class GraphReference(msgspec.Struct, frozen=True):
     digest: str
     roster_version: str
     roster: RosterView
+    fit_digests: tuple[str, ...] = ()
 
 
 class DeriveRound(Message, frozen=True):
@@ -104,12 +107,28 @@ class ExplainPair(Message, frozen=True):
 
 class FindAdjustment(Message, frozen=True):
     graph: GraphReference
-    request: PairRequest
+    request: AdjustmentRequest
 
 
 class EstimateEffects(Message, frozen=True):
     graph: GraphReference
     request: EffectRequest
+
+
+class PlanFits(Message, frozen=True):
+    """The result lists each `Fit` that answers the request: one of `graph.fit_digests`, or a new one."""
+
+    graph: GraphReference
+    request: FitRequest
+    budgets: dict[str, FitBudget]
+
+
+class AdvanceFit(Message, frozen=True):
+    """The result is the `Fit` after its current round, in which the cohorts `answered_indices` count."""
+
+    roster_digest: str
+    fit_digest: str
+    answered_indices: tuple[int, ...]
 
 
 class ListEdges(Message, frozen=True):
@@ -151,6 +170,8 @@ Task = (
     | ExplainPair
     | FindAdjustment
     | EstimateEffects
+    | PlanFits
+    | AdvanceFit
     | ListEdges
     | PresentGraph
     | ExportGraph

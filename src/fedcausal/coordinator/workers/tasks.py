@@ -16,6 +16,9 @@ from fedcausal.coordinator.workers.following import FollowedTests
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import Progress
+from fedcausal.effects.fit import advance_fit, read_answers
+from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
+from fedcausal.effects.planning import prepare_fits
 from fedcausal.evidence.bundle.answer_selection import list_plan_withholders, select_answers
 from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
@@ -85,12 +88,16 @@ class TaskRunner:
             case messages.ExplainPair(graph, pair):
                 return msgspec.json.encode(self._find_explainer(graph).explain_pair(pair.x, pair.y))
             case messages.FindAdjustment(graph, pair):
-                return msgspec.json.encode(self._find_explainer(graph).find_adjustment(pair.x, pair.y))
-            case messages.EstimateEffects(graph, question):
                 explainer = self._find_explainer(graph)
                 return msgspec.json.encode(
-                    explainer.estimate_effects(question.exposure, question.outcome, question.given)
+                    explainer.find_adjustment(pair.x, pair.y, pair.assumes_no_hidden_confounding)
                 )
+            case messages.EstimateEffects(graph, effect_request):
+                return msgspec.json.encode(self._find_explainer(graph).estimate_effects(effect_request))
+            case messages.PlanFits():
+                return msgspec.json.encode(self._plan_fits(task))
+            case messages.AdvanceFit():
+                return encode_fit(self._advance_fit(task))
             case messages.ListEdges(graph):
                 edges = self._read_graph(graph.digest).edges
                 return msgspec.json.encode([(edge.source, edge.target) for edge in edges])
@@ -150,6 +157,22 @@ class TaskRunner:
                 records = inspector.load_engine().compute_records(undecided)
                 self._channel.commit_tests(encode_segment(undecided, records))
 
+    def _plan_fits(self, task: messages.PlanFits) -> list[Fit]:
+        request = task.request
+        estimator = self._find_explainer(task.graph).get_estimator(request.effects)
+        questions = [question for item in request.effects for question in item.list_questions()]
+        return prepare_fits(estimator.consortium, questions, task.budgets, estimator.fits, request.share)
+
+    def _advance_fit(self, task: messages.AdvanceFit) -> Fit:
+        fit = decode_fit(self._channel.read_segment(task.fit_digest))
+        source = ReplicaAnswerSource(
+            self._channel, self._read_roster(messages.RosterView(task.roster_digest, ()))
+        )
+        return advance_fit(fit, read_answers(fit.plan, fit.rounds[-1], task.answered_indices, source))
+
+    def _read_fits(self, digests: Sequence[str]) -> list[Fit]:
+        return list(map(decode_fit, self._channel.read_segments(digests)))
+
     def _present_graph(self, task: messages.PresentGraph) -> bytes:
         reference, graph = task.graph, self._conceal_graph(task.graph)
         publication = Publication(reference.search_id, reference.published_at, reference.possibly_not_latest)
@@ -161,7 +184,12 @@ class TaskRunner:
         if task.presentation == "stability":
             return msgspec.json.encode(assess_edges(graph, inspector))
         return render_report(
-            graph, inspector.roster, inspector, publication, reference.roster.withheld_sites
+            graph,
+            inspector.roster,
+            inspector,
+            publication,
+            reference.roster.withheld_sites,
+            self._read_fits(reference.fit_digests),
         ).encode()
 
     def _write_bundle(self, task: messages.WriteBundle) -> None:
@@ -179,16 +207,20 @@ class TaskRunner:
             roster.sites
         ) and is_recomputable(roster):
             irregular_names = list_irregular_names(self._get_graph_inspector(task.graph), task.withheld_sites)
+        fits = self._read_fits(task.graph.fit_digests)
+        fits = [fit for fit in fits if fit.plan.applies_to(roster, task.withheld_sites)]
+        fit_keys = {key for fit in fits for key in fit.iterate_answered_keys()}
         content = BundleContent(
             graph=self._read_graph(task.graph.digest),
             roster=roster,
             keys=task.keys,
             withheld_sites=task.withheld_sites,
-            answers=select_answers(answers, roster, read_test_segments(), has_plan),
+            answers=select_answers(answers, roster, read_test_segments(), has_plan, fit_keys),
             test_segments=read_test_segments(),
             signing=task.signing,
             irregular_names=irregular_names,
             plan_contents=self._channel.read_segments(plan_digests),
+            fits=fits,
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)
@@ -233,12 +265,16 @@ class TaskRunner:
         return concealment.conceal_graph(self._read_graph(graph.digest))
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:
-        return self._get_explainer(graph.digest, self._get_graph_inspector(graph), graph.roster)
+        return self._get_explainer(
+            graph.digest, self._get_graph_inspector(graph), graph.roster, graph.fit_digests
+        )
 
     def _create_explainer(
-        self, graph_digest: str, inspector: Inspector, view: messages.RosterView
+        self, graph_digest: str, inspector: Inspector, view: messages.RosterView, fit_digests: tuple[str, ...]
     ) -> PairExplainer:
-        return PairExplainer(self._read_graph(graph_digest), inspector, view.withheld_sites)
+        return PairExplainer(
+            self._read_graph(graph_digest), inspector, view.withheld_sites, fits=self._read_fits(fit_digests)
+        )
 
 
 def _check_release(roster: Roster) -> None:

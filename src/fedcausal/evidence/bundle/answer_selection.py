@@ -30,8 +30,9 @@ def select_answers(
     roster: Roster,
     test_segments: Iterable[bytes | memoryview],
     has_plan: bool = True,
+    fit_keys: Collection[AnswerKey] = (),
 ) -> Iterator[SignedAnswer]:
-    """Yield the earliest answer to each query that the graph or its plan rests on. Fits add other answers.
+    """Yield the earliest answer to each query that the graph, its plan or one of its fits rests on.
 
     A family answer quotes its query, so it needs `has_plan`.
     """
@@ -46,7 +47,8 @@ def select_answers(
         if key.query not in query_ids:
             query_ids[key.query] = compute_query_id(key.query)
         own_ids = cohorts[key.site, key.cohort_id][0].query_ids if has_plan else ()
-        if (query_ids[key.query] in shared_ids or query_ids[key.query] in own_ids) and key not in seen_keys:
+        is_used = query_ids[key.query] in shared_ids or query_ids[key.query] in own_ids or key in fit_keys
+        if is_used and key not in seen_keys:
             seen_keys.add(key)
             yield answer
 

@@ -10,6 +10,7 @@ from typing import IO, TypeVar
 
 import msgspec
 
+from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME, encode_search_inputs
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.graph.phrases import join_some_names
@@ -21,7 +22,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 
-# Version 3 is signed by the cluster, and version 4 has the query plan.
+# Version 3 is signed by the cluster, and version 4 has the query plan and the fits.
 # A graph of an earlier test code version keeps the format of its release.
 BUNDLE_FORMAT_VERSION = 4
 FIRST_SIGNED_TEST_CODE_VERSION = 4
@@ -33,6 +34,7 @@ ROSTER_NAME = "roster.json"
 SETTINGS_NAME = "settings.json"
 KEYS_NAME = "keys.json"
 ANSWER_PREFIX = "answers/"
+FIT_PREFIX = "fits/"
 PLAN_PREFIX = "plans/"
 TEST_PREFIX = "tests/"
 
@@ -93,6 +95,8 @@ class BundleContent:
     irregular_names: tuple[str, ...] | None = None
     # Each encoded `RoundContent` of the roster, unless it was derived from a withheld site.
     plan_contents: Iterable[bytes] = ()
+    # The finished fits that apply to the roster and have no withheld site. `answers` has theirs too.
+    fits: Sequence[Fit] = ()
 
     @property
     def format_version(self) -> int:
@@ -143,6 +147,8 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
         yield f"{ANSWER_PREFIX}{index:06d}.msgpack", msgspec.msgpack.encode(group)
     for index, plan_content in enumerate(content.plan_contents):
         yield f"{PLAN_PREFIX}{index:06d}.msgpack", plan_content
+    for index, fit in enumerate(content.fits):
+        yield f"{FIT_PREFIX}{index:06d}.json", encode_fit(fit)
     for index, segment in enumerate(content.test_segments):
         yield f"{TEST_PREFIX}{index:06d}.msgpack", _remove_covered_tests(segment, concealment)
 
@@ -225,6 +231,9 @@ class BundleReader:
     def read_plan_contents(self) -> dict[str, bytes]:
         """Return each encoded `RoundContent` by its digest."""
         return {compute_digest(item): item for item in map(self.read_member, self.list_members(PLAN_PREFIX))}
+
+    def read_fits(self) -> list[Fit]:
+        return [decode_fit(self.read_member(name)) for name in self.list_members(FIT_PREFIX)]
 
     def read_answers(self, name: str) -> list[SignedAnswer]:
         try:

@@ -9,7 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.effects.adjustment import Adjustment, AdjustmentFinder
-from fedcausal.effects.results import Effect, EffectRefusedError
+from fedcausal.effects.fit_messages import EffectRequest
+from fedcausal.effects.fit_records import Fit
+from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
 from fedcausal.evidence import wording
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.findings import (
@@ -56,8 +58,10 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     conflicts: tuple[str, ...] = ()
     marks: tuple[ExplainedMark, ...] = ()
     tests: tuple[ExplainedTest, ...] = ()
-    # Of x on y: adjusted as in the weakest or separating test, then unadjusted.
+    # Adjusted as in the weakest or separating test, then unadjusted. Of x on y, unless only y on x is stored.
     effects: tuple[Effect, ...] = ()
+    # Of every stored fit of the pair.
+    fitted_effects: tuple[Effect, ...] = ()
     # Of x on y, then of y on x.
     adjustments: tuple[Adjustment, ...] = ()
     stability: EdgeStability | None = None
@@ -73,10 +77,12 @@ class PairExplainer:
         inspector: "Inspector | None" = None,
         withheld_sites: Collection[str] = (),
         roster: Roster | None = None,
+        fits: Sequence[Fit] = (),
     ) -> None:
         """Give `roster` if the inspector's roster lacks the withheld sites, or if there is no inspector."""
         self._roster = roster or (inspector.roster if inspector else None)
         self._inspector = inspector if inspector and is_recomputable(inspector.roster) else None
+        self._fits = fits
         self._concealment = Concealment(self._roster, withheld_sites)
         self._graph = self._concealment.conceal_graph(graph)
         self._site_variables = {
@@ -105,7 +111,9 @@ class PairExplainer:
         # Imports numba, which the client does not need otherwise.
         from fedcausal.effects.estimator import EffectEstimator
 
-        return EffectEstimator(self._roster, self._inspector.source, self._concealment.withheld_sites)
+        return EffectEstimator(
+            self._roster, self._inspector.source, self._concealment.withheld_sites, self._fits
+        )
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_pair(x, y, self._graph.variables)
@@ -123,7 +131,7 @@ class PairExplainer:
         """Read the tests and scales of many findings at once."""
         findings = list(map(self._concealment.conceal_finding, findings))
         if self._estimator:
-            self._estimator.load_scales(
+            self._estimator.moments.load_scales(
                 {n for f in findings if isinstance(f, Edge) for n in (f.source, f.target)}
             )
         thresholds = self._graph.settings.thresholds
@@ -138,38 +146,54 @@ class PairExplainer:
         )
         return self._complete_explanation(explanation, finding) if is_complete else explanation
 
-    def estimate_effects(self, exposure: str, outcome: str, given: Sequence[str] = ()) -> list[Effect]:
-        """Raise InputError, with the cause, if no site supports an estimate."""
+    def get_estimator(self, requests: Sequence[EffectRequest]) -> "EffectEstimator":
+        """Raise InputError if there are no answers to estimate from, or if a request names no variable."""
         if self._roster is None or self._estimator is None:
             if self._roster:
                 check_recomputable(self._roster)
             raise InputError("effects need the sites' answers, which only a cluster or evidence.zip holds")
-        check_variables([exposure, outcome, *given], self._roster.dictionary.names)
-        if effects := self._estimator.estimate_effects(exposure, outcome, given):
-            return effects
-        names = join_names([exposure, outcome, *given])
-        raise InputError(
-            f"no site that allows evidence holds enough records of {names} for their privacy noise"
-        )
+        names = [name for request in requests for item in request.list_questions() for name in item.names]
+        check_variables(names, self._roster.dictionary.names)
+        return self._estimator
 
-    def find_adjustment(self, exposure: str, outcome: str) -> Adjustment:
+    def estimate_effects(self, request: EffectRequest) -> list[Effect]:
+        """Raise InputError, with the cause, if no stored answer gives an estimate."""
+        return self.get_estimator([request]).answer_questions(request.list_questions())
+
+    def find_adjustment(
+        self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool = False
+    ) -> Adjustment:
         """Also estimate the effect, if it is identified."""
         check_pair(exposure, outcome, self._graph.variables)
-        adjustment = self._estimate_adjustment(exposure, outcome)
+        if assumes_no_hidden_confounding:
+            adjustment = self._add_adjusted_effects(
+                self._adjustment_finder.assume_adjustment(exposure, outcome)
+            )
+        else:
+            adjustment = self._estimate_adjustment(exposure, outcome)
         return replace(adjustment, sentences=(*adjustment.sentences, *self._list_notices(exposure, outcome)))
 
     def _estimate_adjustment(self, exposure: str, outcome: str) -> Adjustment:
-        adjustment = self._adjustment_finder.find_adjustment(exposure, outcome)
-        if adjustment.status != "identified":
+        """Prefer the minimal set, unless only a larger valid one has a free estimate."""
+        minimal = self._add_adjusted_effects(self._adjustment_finder.find_adjustment(exposure, outcome))
+        if self._estimator is None or minimal.status != "identified":
+            return minimal
+        if minimal.effects and minimal.effects[0].source != "family":
+            return minimal
+        free_sets = self._estimator.list_free_sets(exposure, outcome)
+        other = self._add_adjusted_effects(
+            self._adjustment_finder.find_adjustment(exposure, outcome, free_sets)
+        )
+        return other if other.effects else minimal
+
+    def _add_adjusted_effects(self, adjustment: Adjustment) -> Adjustment:
+        if adjustment.status != "identified" or self._estimator is None:
             return adjustment
-        if self._estimator is None:
-            return adjustment
+        question = EffectQuestion(adjustment.exposure, adjustment.outcome, adjustment.given)
         try:
-            effects = self._estimator.estimate_effects(
-                exposure, outcome, adjustment.given, _MAX_CONTRAST_COUNT
-            )
+            effects = self._estimator.estimate_effects(question, _MAX_CONTRAST_COUNT)
         except EffectRefusedError as error:
-            return replace(adjustment, sentences=(*adjustment.sentences, f"There is no estimate: {error}."))
+            return adjustment.add_refusal(str(error))
         return replace(adjustment, effects=tuple(effects))
 
     def _complete_explanation(self, explanation: Explanation, finding: Finding | None) -> Explanation:
@@ -185,14 +209,19 @@ class PairExplainer:
         """Add a notice with the cause where `estimate_effects` would refuse."""
         if self._estimator is None:
             return explanation
-        try:
-            effects = self._estimator.estimate_effects(
-                explanation.x, explanation.y, given, _MAX_CONTRAST_COUNT
-            )
-        except EffectRefusedError as error:
-            subject = f"estimate adjusted for {join_some_names(given)}" if given else "unadjusted estimate"
-            return replace(explanation, notices=(*explanation.notices, f"There is no {subject}: {error}."))
-        return replace(explanation, effects=(*explanation.effects, *effects))
+        pair, errors = (explanation.x, explanation.y), []
+        # The search regressed only one of the two on the other.
+        for exposure, outcome in (pair, pair[::-1]):
+            try:
+                question = EffectQuestion(exposure, outcome, tuple(given))
+                effects = self._estimator.estimate_effects(question, _MAX_CONTRAST_COUNT, suggests_set=False)
+                return replace(explanation, effects=(*explanation.effects, *effects))
+            except EffectRefusedError as error:
+                errors.append(error)
+                if not given:
+                    break
+        subject = f"estimate adjusted for {join_some_names(given)}" if given else "unadjusted estimate"
+        return replace(explanation, notices=(*explanation.notices, f"There is no {subject}: {errors[0]}."))
 
     def _explain_edge(self, edge: Edge, evidence: Evidence) -> Explanation:
         pair, marks = orient_pair(edge), evidence.explain_marks(edge)
@@ -249,6 +278,7 @@ class PairExplainer:
             paragraphs=tuple(paragraphs),
             notices=tuple(self._list_notices(x, y)),
             holding_sites=self._list_holding_sites(x, y),
+            fitted_effects=tuple(self._estimator.list_fitted_effects(x, y)) if self._estimator else (),
             conflicts=wording.describe_conflicts(conflicts, _MAX_CONFLICT_COUNT),
         )
 

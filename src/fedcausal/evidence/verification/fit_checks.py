@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.effects.cohorts import Consortium
-from fedcausal.effects.fit import advance_fit, read_round_answers, start_fit
+from fedcausal.effects.fit import advance_fit, read_answers, start_fit
 from fedcausal.effects.fit_records import FIT_CODE_VERSION, Fit, FitPlan
 from fedcausal.effects.models import find_scope
 from fedcausal.effects.prediction import predict_models
@@ -28,7 +28,9 @@ def check_fits(
     current = [fit for fit in fits if fit.plan.code_version == FIT_CODE_VERSION]
     for fit in current:
         try:
-            problems += [f"fit {fit.plan.fit_id}: {item}" for item in _check_fit(fit, roster, answers, withheld_sites)]
+            problems += [
+                f"fit {fit.plan.fit_id}: {item}" for item in _check_fit(fit, roster, answers, withheld_sites)
+            ]
         except (FedcausalError, ValueError, LookupError, ArithmeticError) as error:
             problems.append(f"fit {fit.plan.fit_id} cannot be repeated: {error}")
     summary = f"the models, rounds and effects of {format_count(len(current), 'fit')} follow from the answers"
@@ -53,7 +55,10 @@ def _check_fit(
             return
         if fit_round.answered_indices is None:
             break
-        expected = advance_fit(Fit(fit.plan, fit.rounds[: index + 1]), read_round_answers(fit, index, answers))
+        expected = advance_fit(
+            Fit(fit.plan, fit.rounds[: index + 1]),
+            read_answers(fit.plan, fit_round, fit_round.answered_indices, answers),
+        )
     # A fit that the cluster could not continue claims nothing.
     is_abandoned = expected.result is None and fit.result is not None and not fit.result.effects
     if not is_abandoned and not _is_close(fit.result, expected.result):
@@ -62,11 +67,16 @@ def _check_fit(
 
 def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) -> bool:
     sites = (
-        replace(site, cohorts=tuple(item for item in site.cohorts if (site.name, item.cohort_id) in plan.sources))
+        replace(
+            site, cohorts=tuple(item for item in site.cohorts if (site.name, item.cohort_id) in plan.sources)
+        )
         for site in roster.sites
     )
     consortium = Consortium(replace(roster, sites=tuple(site for site in sites if site.cohorts)), answers)
-    allowances = {item.site: price.scale_by(1 / plan.share) for item, price in zip(plan.cohorts, plan.prices, strict=True)}
+    allowances = {
+        item.site: price.scale_by(1 / plan.share)
+        for item, price in zip(plan.cohorts, plan.prices, strict=True)
+    }
     prediction = predict_models(find_scope(consortium, plan.estimand.question), allowances)[plan.model_index]
     model = prediction.model
     return _is_close(
@@ -78,7 +88,9 @@ def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) ->
 def _is_close(actual: object, expected: object) -> bool:
     def compare_values(first: object, second: object) -> bool:
         if isinstance(first, dict) and isinstance(second, dict):
-            return first.keys() == second.keys() and all(compare_values(first[key], second[key]) for key in first)
+            return first.keys() == second.keys() and all(
+                compare_values(first[key], second[key]) for key in first
+            )
         if isinstance(first, list | tuple) and isinstance(second, list | tuple):
             return len(first) == len(second) and all(map(compare_values, first, second))
         if isinstance(first, float) and isinstance(second, float):

@@ -21,6 +21,7 @@ from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.evidence.releases import describe_release, is_recomputable
 from fedcausal.evidence.verification.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
 from fedcausal.evidence.verification.citations import check_citations
+from fedcausal.evidence.verification.fit_checks import check_fits
 from fedcausal.evidence.verification.plan_checks import check_plan
 from fedcausal.evidence.verification.recomputation import check_tests
 from fedcausal.evidence.verification.signature_checks import (
@@ -42,7 +43,9 @@ from fedcausal.protocol.plans import is_complete
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
 
-_MEMBER_NAME = re.compile(r"(graph|roster|settings|keys)\.json|(answers|plans|tests)/[0-9]+\.msgpack")
+_MEMBER_NAME = re.compile(
+    r"(graph|roster|settings|keys)\.json|(answers|plans|tests)/[0-9]+\.msgpack|fits/[0-9]+\.json"
+)
 
 
 Outcome = Literal["verified", "consistent", "incomplete", "failed"]
@@ -176,6 +179,8 @@ class _Verifier:
         if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
         steps["replay"] = self._check_replay
+        if self._bundle.list_members(layout.FIT_PREFIX):
+            steps["fits"] = self._check_fits
         for name, run_step in steps.items():
             try:
                 yield run_step()
@@ -265,6 +270,12 @@ class _Verifier:
         if not is_recomputable(self._roster):
             return Check("tests", "skipped", describe_release(self._roster))
         return check_tests(self._segments, self._inspector, self._concealment, self._withheld_sites)
+
+    def _check_fits(self) -> Check:
+        if not is_recomputable(self._roster):
+            return Check("fits", "skipped", f"the fits were not repeated: {describe_release(self._roster)}")
+        answers = CheckedAnswers(self._bodies, self._roster)
+        return check_fits(self._bundle.read_fits(), self._roster, answers, self._withheld_sites)
 
     def _check_replay(self) -> Check:
         if self._limits:

@@ -212,6 +212,11 @@ class ExpireUnusedData(Command, frozen=True):
                 if cohort.number in numbers[name]:
                     cohort.used_at = state.retention_clock
             site.cohorts = {key: cohort for key, cohort in site.cohorts.items() if cohort.used_at >= cutoff}
+        state.fits = {
+            fit_id: fit
+            for fit_id, fit in state.fits.items()
+            if all(state.sites[name].cohorts.keys() >= set(ids) for name, ids in fit.cohort_ids.items())
+        }
 
 
 def _mark_cohorts_used(state: State, site_name: str, cohort_ids: tuple[str, ...]) -> None:

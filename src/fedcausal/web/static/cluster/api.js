@@ -80,6 +80,10 @@ export async function sendJson(method, path, body) {
   return new Response(await sendRequest(method, path, { body })).json();
 }
 
+export async function sendText(method, path, body) {
+  return (await sendRequest(method, path, { body })).text();
+}
+
 export async function downloadFile(path, fileName, parameters) {
   saveBlob(await sendRequest("GET", path, { parameters }), fileName);
 }

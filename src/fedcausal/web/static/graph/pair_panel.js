@@ -56,6 +56,7 @@ export function createPairPanel(dossier, names, edge, select, actions, source) {
     ),
     createElement("div", { class: "badges actions" }, actions),
     evidence,
+    source.createEffectForm?.(names),
     createSection("Neighbourhoods", createElement("div", { class: "badges" }, links)),
   ];
 }

@@ -1,0 +1,110 @@
+// Asks for one pair's effect with chosen covariates, and fits it at the sites once its price is confirmed.
+import {
+  createButton,
+  createDetails,
+  createElement,
+  createField,
+  createParagraph,
+  createSelect,
+  parseHtml,
+  setChildren,
+} from "../common/dom.js";
+import { getGraphPath, getJson, sendJson, sendText } from "./api.js";
+
+const MEASURES = [
+  ["", "By the outcome's type"],
+  ["odds_ratio", "Odds ratio"],
+  ["risk_ratio", "Risk ratio"],
+  ["risk_difference", "Risk difference"],
+];
+const WAIT_SECONDS = 2;
+
+function createNameChoice(names) {
+  const options = names.map((name) => [name, name]);
+  return createSelect(options, null, { multiple: true, size: Math.min(names.length, 5) });
+}
+
+function listSelected(select) {
+  return [...select.selectedOptions].map((option) => option.value);
+}
+
+export class EffectForm {
+  /** `variables` are all of the graph's names. */
+  constructor(searchId, pair, variables) {
+    const others = variables.filter((name) => !pair.includes(name));
+    this.searchId = searchId;
+    this.pairs = [pair, pair.toReversed()];
+    this.direction = createSelect(this.pairs.map(([x, y], index) => [index, `${x} on ${y}`]));
+    this.given = createNameChoice(others);
+    this.controls = createNameChoice(others);
+    this.measure = createSelect(MEASURES, "");
+    this.by = createSelect([["", "None"], ...others.map((name) => [name, name])], "");
+    this.output = createElement("div", { role: "status" });
+    this.element = createDetails(
+      "Estimate or fit an effect",
+      false,
+      createElement(
+        "div",
+        { class: "controls", onchange: () => this.runStep(null) },
+        createField("Effect of", this.direction),
+        createField("Adjusted for", this.given),
+        createField("Measure", this.measure),
+        createField("In each level of", this.by),
+        createField("Negative controls", this.controls),
+      ),
+      createElement(
+        "div",
+        { class: "badges actions" },
+        createButton("Estimate for free", () => this.runStep((request) => this.loadEffects(request))),
+        createButton("Show the price of a fit", () => this.runStep((request) => this.loadPrice(request))),
+      ),
+      this.output,
+    );
+  }
+
+  buildRequest() {
+    const [exposure, outcome] = this.pairs[this.direction.value];
+    return {
+      exposure,
+      outcome,
+      given: listSelected(this.given),
+      measure: this.measure.value,
+      by: this.by.value,
+      negative_controls: listSelected(this.controls),
+    };
+  }
+
+  /** Show what `load` resolves to, unless a later step or a change of the form has superseded it. */
+  async runStep(load) {
+    const step = (this.step = Symbol());
+    const show = (...content) => step === this.step && setChildren(this.output, content);
+    show(load && createParagraph("Working…", "muted"));
+    if (load) show(await load(this.buildRequest(), show).catch((error) => createParagraph(error.message, "error")));
+  }
+
+  async loadEffects(request) {
+    return parseHtml(await sendText("POST", getGraphPath(this.searchId, "effects.html"), request));
+  }
+
+  async loadPrice(request) {
+    const path = getGraphPath(this.searchId, "fit-estimate");
+    const estimate = await sendJson("POST", path, { effects: [request] });
+    const fit = () => this.runStep((_, show) => this.runFit(request, estimate.share, show));
+    return [
+      estimate.sentences.map((sentence) => createParagraph(sentence)),
+      createButton(estimate.share > 0 ? "Spend it and fit" : "Show the fit", fit),
+    ];
+  }
+
+  async runFit(request, maxShare, show) {
+    const body = { effects: [request], max_share: Math.min(maxShare, 1) };
+    const { fits } = await sendJson("POST", getGraphPath(this.searchId, "fits"), body);
+    for (let status of fits) {
+      while (status.state !== "finished") {
+        show(createParagraph(`Fitting, round ${status.round_count}. ${status.detail}`, "muted"));
+        status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS });
+      }
+    }
+    return this.loadEffects(request);
+  }
+}
