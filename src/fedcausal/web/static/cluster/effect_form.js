@@ -39,6 +39,7 @@ export class EffectForm {
     this.controls = createNameChoice(others);
     this.measure = createSelect(MEASURES, "");
     this.by = createSelect([["", "None"], ...others.map((name) => [name, name])], "");
+    this.share = createElement("input", { type: "number", step: "any", placeholder: "as needed" });
     this.output = createElement("div", { role: "status" });
     this.element = createDetails(
       "Estimate or fit an effect",
@@ -51,6 +52,7 @@ export class EffectForm {
         createField("Measure", this.measure),
         createField("In each level of", this.by),
         createField("Negative controls", this.controls),
+        createField("Share of the allowance, 0 to 1", this.share),
       ),
       createElement(
         "div",
@@ -79,7 +81,8 @@ export class EffectForm {
     const step = (this.step = Symbol());
     const show = (...content) => step === this.step && setChildren(this.output, content);
     show(load && createParagraph("Working…", "muted"));
-    if (load) show(await load(this.buildRequest(), show).catch((error) => createParagraph(error.message, "error")));
+    const describeError = (error) => createParagraph(error.message, "error");
+    if (load) show(await load(this.buildRequest(), show).catch(describeError));
   }
 
   async loadEffects(request) {
@@ -88,16 +91,17 @@ export class EffectForm {
 
   async loadPrice(request) {
     const path = getGraphPath(this.searchId, "fit-estimate");
-    const estimate = await sendJson("POST", path, { effects: [request] });
-    const fit = () => this.runStep((_, show) => this.runFit(request, estimate.share, show));
+    const body = { effects: [request], share: this.share.value === "" ? null : this.share.valueAsNumber };
+    const estimate = await sendJson("POST", path, body);
+    const confirmed = { ...body, max_share: Math.min(estimate.share, 1) };
+    const fit = () => this.runStep((_, show) => this.runFit(confirmed, show));
     return [
       estimate.sentences.map((sentence) => createParagraph(sentence)),
       createButton(estimate.share > 0 ? "Spend it and fit" : "Show the fit", fit),
     ];
   }
 
-  async runFit(request, maxShare, show) {
-    const body = { effects: [request], max_share: Math.min(maxShare, 1) };
+  async runFit(body, show) {
     const { fits } = await sendJson("POST", getGraphPath(this.searchId, "fits"), body);
     for (let status of fits) {
       while (status.state !== "finished") {
@@ -105,6 +109,6 @@ export class EffectForm {
         status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS });
       }
     }
-    return this.loadEffects(request);
+    return this.loadEffects(body.effects[0]);
   }
 }
