@@ -1,15 +1,17 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
 from concurrent.futures import Executor
-from dataclasses import dataclass
-from functools import cached_property
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.hubs import add_joint_causes, correct_variances
 from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import fit_parents
+from fedcausal.discovery.order.stepwise import Model
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.summary import Summary
@@ -44,20 +46,28 @@ class Orders:
         return [frozenset(np.flatnonzero(row).tolist()) - {x, y} for row in self.is_parent[samples, children]]
 
 
+def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
+    """Sample one graph, correct the input for the cliques in it, and sample the orders."""
+    must_precede = find_precedence(summary, knowledge)
+    model = create_pairwise_model(summary.order_correlations)
+    pilot = np.argsort(_run_chain(model, must_precede, _CHAIN_COUNT)[-1], kind="stable")
+    is_parent = fit_parents(model, pilot, must_precede).is_parent
+    must_precede = add_joint_causes(summary, is_parent, must_precede)
+    summary = replace(summary, order_correlations=correct_variances(summary, is_parent))
+    return summarize_orders(summary, sample_positions(summary, must_precede, pool), must_precede)
+
+
+def _run_chain(model: Model, must_precede: NDArray[np.bool_], seed: int) -> NDArray[np.int16]:
+    depths = compute_closure(must_precede).sum(axis=0)
+    start = np.lexsort((draw_keys(seed, np.arange(len(depths))), depths))
+    return sample_orders(model, start, must_precede, seed)
+
+
 def sample_positions(
-    summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None
+    summary: Summary, must_precede: NDArray[np.bool_], pool: Executor | None = None
 ) -> NDArray[np.int16]:
     """Return [sample, variable]: the position of each variable in each sampled order."""
-    model, must_precede = (
-        create_pairwise_model(summary.order_correlations),
-        find_precedence(summary, knowledge),
-    )
-    depths = compute_closure(must_precede).sum(axis=0)
-
-    def run_chain(seed: int) -> NDArray[np.int16]:
-        start = np.lexsort((draw_keys(seed, np.arange(len(depths))), depths))
-        return sample_orders(model, start, must_precede, seed)
-
+    run_chain = partial(_run_chain, create_pairwise_model(summary.order_correlations), must_precede)
     return np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
 
 
@@ -69,6 +79,12 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
         is_affected = np.abs(matrix[cells]) > parameters.DEPENDENT_Z * errors[cells]
         is_affected[variable] = False
         must_precede[variable] |= is_affected & ~compute_closure(must_precede)[:, variable]
+    for variable, basis in enumerate(summary.bases):
+        if basis.is_irregular:
+            is_affected = (np.abs(matrix) > parameters.DEPENDENT_Z * errors)[summary.list_rows([variable])]
+            must_precede[variable] |= (
+                is_affected[1:, starts[:-1]].any(axis=0) & ~compute_closure(must_precede)[:, variable]
+            )
     return must_precede
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.skeleton.shared_products import SharedProducts
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.covariances import Floats
@@ -33,7 +34,7 @@ class Neighbourhoods(NamedTuple):
 
 
 def list_alternative_sets(
-    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders
+    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders, products: SharedProducts
 ) -> list[frozenset[int]]:
     """Return the sets that could be the ancestors of the pair of `test`, and may separate it."""
     x, y, given, _ = test.key
@@ -56,8 +57,17 @@ def list_alternative_sets(
         if count > parameters.MIN_PLAUSIBLE_SHARE * len(orders.positions)
         or not _is_determined(summary, x, item)
     ]
+    # The pooled matrix cannot predict the path through a variable that shares a product with one end.
+    biased = [
+        given | {item}
+        for item in products.list_fellow_effects(x, y)
+        if is_added[item]
+        and item not in given
+        and products.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
+    ]
     sets = [
-        summary.add_selectors(item) - {x, y} for item in _search_subsets(summary, test, optional, sampled)
+        summary.add_selectors(item) - {x, y}
+        for item in biased + _search_subsets(summary, test, optional, sampled)
     ]
     sets = [item for item in dict.fromkeys(sets) if item != given and not _is_determined(summary, y, item)]
     return list(

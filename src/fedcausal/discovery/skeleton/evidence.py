@@ -11,6 +11,7 @@ from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
+from fedcausal.discovery.skeleton.shared_products import SharedProducts
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -44,6 +45,20 @@ class Evidence:
         return (first, second) if (first, second) in self.tests else (second, first)
 
     @cached_property
+    def products(self) -> SharedProducts:
+        """From each child's family with the most variables, or the latest of those."""
+        regressions = self.tester.regressions
+        indices = {key.regression for key in self.parent_keys if key.regression is not None}
+        ranked = sorted(indices, key=lambda index: (len(regressions[index].members), index))
+        fits = {regressions[index].child: self.tester.fits[index][0] for index in ranked}
+        return SharedProducts(
+            self.summary, self.order, {child: fit.term_effects for child, fit in fits.items()}
+        )
+
+    def _run_moment_tests(self, keys: Sequence[TestKey]) -> list[Test]:
+        return list(map(self.products.widen_test, self.tester.run_tests(keys)))
+
+    @cached_property
     def tests(self) -> Mapping[Pair, Test]:
         """The test given the parents, or if that has no power, a separation by a smaller set."""
         tests, positions = dict(self.parent_tests), np.argsort(self.order, kind="stable")
@@ -71,7 +86,7 @@ class Evidence:
             for index, y in enumerate(self.order)
             for key in list_moment_keys(self.summary, self.order[:index], y, self.parents[y])
         ]
-        tests = {test.key.pair: test for test in self.tester.run_tests(keys)}
+        tests = {test.key.pair: test for test in self._run_moment_tests(keys)}
         family_tests: dict[Pair, Test] = {}
         for test in self.tester.run_tests(self.parent_keys):
             family_tests[test.key.pair] = choose_test(family_tests.get(test.key.pair, test), test)
@@ -85,7 +100,10 @@ class Evidence:
             is_linked[x, y] = (
                 x in self.parents[y]
                 or test.verdict == Verdict.DEPENDENT
-                or (test.verdict == Verdict.INCONCLUSIVE and is_significant)
+                or (
+                    test.verdict == Verdict.INCONCLUSIVE
+                    and (is_significant or self.products.predict_bias(x, y, test.key.given) > test.error)
+                )
             )
         is_linked |= self.orders.edge_shares > parameters.MIN_LINK_SHARE
         is_ancestor = compute_closure(self.knowledge.is_required)
@@ -101,12 +119,14 @@ class Evidence:
             for (x, y), test in self.tests.items()
             if test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
             and not self.knowledge.is_required[x, y]
-            for given in list_alternative_sets(self.summary, test, self.neighbourhoods, self.orders)
+            for given in list_alternative_sets(
+                self.summary, test, self.neighbourhoods, self.orders, self.products
+            )
         ]
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self.tester.run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)
-        for test in self.tester.run_tests(keys):
+        for test in self._run_moment_tests(keys):
             pair, given = test.key.pair, test.key.given
             changed = given ^ self.tests[pair].key.given
             # The repair round may have changed the parents, after it fixed the sets.

@@ -55,9 +55,10 @@ def build_family(
     for term, value in coefficients.items():
         if len(term) == 1:
             strengths[term[0].variable] += value**2 * shares[child, term[0].variable]
-    weights = _choose_terms(
-        summary, regression.tested, strengths, noise_error < parameters.MAX_DETAILED_ERROR * weight
-    )
+    is_detailed = noise_error < parameters.MAX_DETAILED_ERROR * weight
+    effects = {term: value for fit in earlier_fits for term, value in fit.term_effects.items()}
+    weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
+    weights |= _choose_products(summary, child, strengths, effects, is_detailed)
     masks = _choose_masks(summary, regression)
     mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
     kept = set(
@@ -70,11 +71,9 @@ def build_family(
     )
 
     def get_feature(variable: int, position: int) -> Feature:
-        return (
-            Missing(names[variable])
-            if position == MASK_POSITION
-            else summary.bases[variable].features[position]
-        )
+        if position == MASK_POSITION:
+            return Missing(names[variable])
+        return summary.bases[variable].features[position]
 
     variance = compute_covariances(
         summary.get_matrix(child),
@@ -105,30 +104,54 @@ def build_family(
     )
 
 
-def _choose_terms(
-    summary: Summary, tested: frozenset[int], strengths: Mapping[int, float], is_detailed: bool
+def _choose_main_terms(
+    summary: Summary, tested: frozenset[int], members: frozenset[int], is_detailed: bool
 ) -> dict[Term, float]:
-    """Return each term's weight. `strengths` has the variance that each member adds to the predictor."""
+    """Return the weight of each term with one factor."""
     weights: dict[Term, float] = {}
-    for variable in sorted(tested | strengths.keys()):
+    for variable in sorted(tested | members):
         basis, count = summary.bases[variable], len(summary.list_rows([variable]))
-        if variable in strengths and is_detailed:
+        if variable in members and is_detailed:
             count = len(basis.features) if count > 1 else basis.tested_count + 1
-        elif variable in strengths or summary.is_categorical(variable):
+        elif variable in members or summary.is_categorical(variable):
             count = basis.tested_count
-        for position in range(min(count, len(basis.features), basis.main_count + parameters.MAX_DEGREE - 1)):
+        for position in range(min(count, len(basis.features))):
             weights[FeatureId(variable, position),] = (
                 min(1.0, 2 / math.sqrt(basis.main_count))
                 if position < basis.main_count
                 else _ADJUSTING_WEIGHTS[min(position - basis.main_count, 2)]
             )
-    pairs = [
-        (first, second)
-        for first, second in combinations(strengths, 2)
-        if summary.selectors.get(first) != second and summary.selectors.get(second) != first
-    ]
-    pairs.sort(key=lambda pair: -strengths[pair[0]] * strengths[pair[1]])
-    for first, second in pairs[: parameters.PRODUCT_COUNT // (1 if is_detailed else 2)]:
+    return weights
+
+
+def _choose_products(
+    summary: Summary,
+    child: int,
+    strengths: Mapping[int, float],
+    effects: Mapping[Term, float],
+    is_detailed: bool,
+) -> dict[Term, float]:
+    """`strengths` has the variance that each member adds to the predictor. `effects` has the terms that
+    were significant in an earlier family.
+
+    Effects of two causes can take over their strength, so a member counts with at least its own correlation.
+    The product of two close correlates is nearly a sum of their squares.
+    """
+    starts, matrix, _ = summary.correlations
+    known_pairs = {(term[0].variable, term[1].variable) for term in effects if len(term) == 2}
+    shares = {
+        item: max(value * summary.deviations[child] ** 2, matrix[starts[child], starts[item]] ** 2)
+        for item, value in strengths.items()
+    }
+    ranks = {
+        (a, b): ((a, b) in known_pairs, shares[a] * shares[b] * (1 - abs(matrix[starts[a], starts[b]])) ** 4)
+        for a, b in combinations(strengths, 2)
+        if summary.selectors.get(a) != b and summary.selectors.get(b) != a
+    }
+    weights: dict[Term, float] = {}
+    for first, second in sorted(ranks, key=ranks.__getitem__, reverse=True)[
+        : parameters.PRODUCT_COUNT // (1 if is_detailed else 2)
+    ]:
         # The levels of two discrete variables can interact in any pattern.
         is_table = all(summary.dictionary.variables[item].is_discrete for item in (first, second))
         counts = [

@@ -25,6 +25,12 @@ HELD_OUT_RATIO = 0.5
 LAST_CURVE_RATIO = 2.0
 # All conditioners, for their clipped tails, their rounding and the noise in a learned shape.
 ADJUSTMENT_RATIO = 0.02
+# The correction for the damping of terms whose information is mostly noise.
+DAMPING_RATIO = 0.5
+# A variable with many levels, times the odds of a level that has no contrast of its own.
+MERGED_LEVEL_RATIO = 2.0
+# A continuous variable, times the share of its variance that lies in a clipped tail.
+CLIPPED_TAIL_RATIO = 0.15
 # An optional conditioner, times the odds that it is missing. Selective missingness can exceed a ratio of 1.
 IMPUTATION_RATIO = 1.5
 
@@ -59,7 +65,6 @@ MAX_PARENT_COUNT = 24
 MAX_CANDIDATE_COUNT = 12
 MAX_RESPONSE_COUNT = 3
 PRODUCT_COUNT = 6
-MAX_DEGREE = 8
 # With more noise than this on an effect, a family has only cubics and half of the products.
 MAX_DETAILED_ERROR = 0.004
 # A moment test omits the parents that some sites lack, while their paths add up to less than this z-score.

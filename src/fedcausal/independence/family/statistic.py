@@ -1,13 +1,14 @@
 """The family test: a pure function of a family, its stored answers, a variable and a conditioning set."""
 
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily
+from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily, Term
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
@@ -18,6 +19,10 @@ from fedcausal.queries.family.answer import FamilySums
 _MIN_RESIDUAL_SHARE = 0.01
 # A site damps more than the pool does, because its slopes are already near the pooled ones.
 _SITE_DAMPING = 1.5
+# A term's information is about within this share of that of a feature with variance 1.
+_VARIANCE_TOLERANCE = 0.3
+# A damped fit has left a score from this z-score on.
+_MIN_REMAINING_Z = 3.0
 # Bounds the factor by which the products of a family are extrapolated to those that it omits.
 _MAX_OMITTED_PRODUCT_RATIO = 10.0
 
@@ -47,6 +52,9 @@ class _Pool(NamedTuple):
     scores: Floats
     # The noise on entry (i, j) of `information` has about the deviation `factors[i] * factors[j]`.
     factors: Floats
+    score_variances: Floats
+    # The diagonal of `information`. Where that is mostly noise, it is the value for a variance of 1.
+    diagonal: Floats
 
 
 def solve_filtered(matrices: Floats, targets: Floats, factors: Floats) -> Floats:
@@ -143,9 +151,27 @@ class FamilyFit:
             pool.information[np.ix_(indices, indices)], np.eye(len(indices)), pool.factors[indices]
         )
         variances = np.abs(inverse.diagonal()) + multiply(
-            inverse**2, multiply(self._weights**2, self._score_noises[:, indices] ** 2)
+            inverse**2, (pool.score_variances - pool.diagonal)[indices]
         )
-        return -self._residualize(pool, [], indices)[indices, -1], np.sqrt(variances)
+        variances = np.maximum(variances, (pool.score_variances / pool.diagonal**2)[indices])
+        differences = self._residualize(pool, [], indices)[:, -1]
+        return _estimate_remaining_steps(pool, indices, differences) - differences[indices], np.sqrt(
+            variances
+        )
+
+    @cached_property
+    def term_effects(self) -> dict[Term, float]:
+        """The significant terms of the full model, with their slopes on the standardized response."""
+        if (result := self.fit_coefficients(list(range(len(self.family.terms))))) is None:
+            return {}
+        coefficients, scale = self.family.coefficients + result[0], 1.0
+        if self.family.is_logistic:
+            scale = self._correlation_scale / self._summary.deviations[self.family.response.variable]
+        return {
+            term: float(value * scale)
+            for term, value, error in zip(self.family.terms, coefficients, result[1], strict=True)
+            if term and abs(value) > parameters.PARENT_Z * error
+        }
 
     def estimate_effects(self, variable: int, given: frozenset[int]) -> list[Estimate]:
         """Estimate the effect of each tested feature of `variable`, given `given` and its earlier
@@ -171,17 +197,24 @@ class FamilyFit:
         if not kept or (kept[0] and not self._summary.is_categorical(variable)):
             return []
 
-        def compute_scores(columns: Floats) -> Floats:
+        def compute_scores(columns: Floats, indices: list[int]) -> tuple[Floats, Floats]:
+            """Return the efficient scores, and the steps by which they were corrected for the damping."""
+            differences = columns[:, -1].copy()
+            steps = _estimate_remaining_steps(pool, indices, differences)
+            differences[indices] -= steps
             return multiply(
-                pool.scores + multiply(pool.information, columns[:, -1]), columns[:, :-1], transform
-            )
+                pool.scores + multiply(pool.information, differences), columns[:, :-1], transform
+            ), steps
 
-        scores, misfits = compute_scores(weights), np.zeros(len(kept))
+        residuals, (scores, steps) = multiply(weights[:, :-1], transform), compute_scores(weights, adjusted)
+        misfits = parameters.DAMPING_RATIO * np.abs(multiply(steps, pool.information[adjusted], residuals))
         for ratio, omitted in self._list_uncertain_groups(given, adjusted):
-            reduced = self._residualize(pool, tested, [index for index in adjusted if index not in omitted])
-            misfits += ratio * np.abs(compute_scores(reduced) - scores)
-        residuals = multiply(weights[:, :-1], transform)
-        variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
+            indices = [index for index in adjusted if index not in omitted]
+            misfits += ratio * np.abs(
+                compute_scores(self._residualize(pool, tested, indices), indices)[0] - scores
+            )
+        weights[adjusted, -1] -= steps
+        variances = (residuals * (pool.information @ residuals)).sum(axis=0)
         site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
         # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
         summary = self._summary
@@ -205,12 +238,14 @@ class FamilyFit:
 
     def _pool_sites(self, sites: Indices) -> _Pool:
         weights = self._weights[sites]
-        factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(self._filter_factors[sites] ** 2))))
-        return _Pool(
-            (weights[:, None, None] * self._information[sites]).sum(axis=0),
-            multiply(weights, self._scores[sites]),
-            factors,
-        )
+        factors = (weights**2 @ self._filter_factors[sites] ** 4) ** 0.25
+        information = multiply(weights, self._information[sites].reshape(len(sites), -1))
+        information = information.reshape(len(factors), -1)
+        total, measured = information[0, 0], information.diagonal()
+        reliabilities = 1 / (1 + (factors**2 / (_VARIANCE_TOLERANCE * total)) ** 2)
+        diagonal = np.maximum(total + reliabilities * (measured - total), _MIN_RESIDUAL_SHARE * total)
+        score_variances = diagonal + multiply(weights**2, self._score_noises[sites] ** 2)
+        return _Pool(information, multiply(weights, self._scores[sites]), factors, score_variances, diagonal)
 
     def _residualize(self, pool: _Pool, tested: list[int], adjusted: list[int]) -> Floats:
         """Return as columns the weights of each tested term's residual, then the coefficients less the
@@ -233,13 +268,14 @@ class FamilyFit:
         curves, last_curves, interactions, directions = set(), set(), set(), set()
         for index in adjusted[1:]:
             variable, position = family.terms[index][0]
+            basis = bases[variable]
             if len(family.terms[index]) > 1:
                 interactions.add(index)
-            elif bases[variable].is_truncated and position > bases[variable].main_count:
+            elif basis.is_truncated and position > basis.main_count:
                 curves.add(index)
-                if position >= len(bases[variable].features) - 2:
+                if position >= len(basis.features) - 2:
                     last_curves.add(index)
-            elif bases[variable].is_truncated and self._summary.is_categorical(variable):
+            elif basis.is_truncated and self._summary.is_categorical(variable):
                 directions.add(index)
         # A product's weight is about that of its factors' effects, and a family has the largest few.
         strengths = dict.fromkeys(sorted(given), 0.0)
@@ -264,6 +300,14 @@ class FamilyFit:
         )
         yield from ((ratio, group) for ratio, group in groups if group)
         yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
+        for variable in sorted(given):
+            if bases[variable].is_truncated and bases[variable].omitted_share:
+                is_merged = self._summary.is_categorical(variable)
+                ratio = parameters.MERGED_LEVEL_RATIO if is_merged else parameters.CLIPPED_TAIL_RATIO
+                yield (
+                    ratio * bases[variable].omitted_share,
+                    {index for index in adjusted if variable in self._term_variables[index]},
+                )
         for variable in sorted(given - family.required):
             share = max(
                 self._summary.observed_shares[[family.response.variable, *family.required], variable].max(),
@@ -346,6 +390,19 @@ class FamilyFit:
             self._strata[sites],
             self._record_counts[sites],
         )
+
+
+def _estimate_remaining_steps(pool: _Pool, indices: list[int], differences: Floats) -> Floats:
+    """Return the part of the Newton step of the terms at `indices` that the damping has withheld.
+
+    A score is far more precise than the information. Where a significant score remains, the term's expected
+    information replaces the noisy one. `differences` are the plan's coefficients less the damped fit's.
+    """
+    scores = pool.scores[indices] + multiply(pool.information[indices], differences)
+    variances = (
+        pool.score_variances[indices] + pool.factors[indices] ** 2 * ((pool.factors * differences) ** 2).sum()
+    )
+    return np.where(scores**2 > _MIN_REMAINING_Z**2 * variances, scores / pool.diagonal[indices], 0.0)
 
 
 def _orthogonalize(pool: _Pool, tested: Sequence[int], residuals: Floats) -> tuple[list[int], Floats]:

@@ -142,11 +142,10 @@ def choose_test(older: Test, newer: Test) -> Test:
         return older
     if not is_unmodelled and not (is_wider and is_compatible):
         return newer
-    # A dependence needs the better model to show at least half of it.
-    is_confirmed = (
-        older.verdict != Verdict.DEPENDENT
-        or 2 * abs(newer.effect) > abs(older.effect)
-        or newer.error > abs(older.effect)
+    # A dependence needs the better model to show at least half of it, and no bias of its size.
+    is_confirmed = older.verdict != Verdict.DEPENDENT or (
+        (2 * abs(newer.effect) > abs(older.effect) or newer.error > abs(older.effect))
+        and newer.lack_of_fit + parameters.INDEPENDENT_Z * older.error < abs(older.effect)
     )
     return older if is_confirmed else older._replace(verdict=Verdict.INCONCLUSIVE)
 

@@ -6,11 +6,7 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.profiles import LearnedShapes
-from fedcausal.numerics.linear_algebra import (
-    complete_basis,
-    multiply,
-    orthonormalize_rows,
-)
+from fedcausal.numerics.linear_algebra import complete_basis, multiply, orthonormalize_rows
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels
 
@@ -18,6 +14,8 @@ from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, 
 TESTED_DEGREE = 3
 # A categorical variable with more contrasts than this enters a family through its pooled directions only.
 _MAX_CONTRAST_COUNT = 16
+# An irregular ordinal variable has a contrast for each of its most frequent levels, up to this many features.
+_MAX_IRREGULAR_COUNT = 40
 
 
 class Basis(NamedTuple):
@@ -30,10 +28,18 @@ class Basis(NamedTuple):
     tested_count: int
     # Whether `features` span only some of the variable's functions.
     is_truncated: bool
+    # The share of the variance that the moments' features omit by clipping a tail or by merging levels.
+    omitted_share: float = 0.0
+    # The variable is ordinal, and its high degrees matter as much as its low ones.
+    is_irregular: bool = False
 
 
 def build_basis(
-    variable: Variable, level_shares: Floats, directions: Floats, learned: LearnedShapes | None
+    variable: Variable,
+    level_shares: Floats,
+    directions: Floats,
+    learned: LearnedShapes | None,
+    is_irregular: bool,
 ) -> Basis:
     """`directions` has the loadings of the variable's pooled features on the slots of the moment answer."""
     name, level_count = variable.name, len(variable.levels)
@@ -41,22 +47,26 @@ def build_basis(
         score, *polynomials = (Curve(name, (0.0,) * slot + (1.0,)) for slot in range(CURVE_BASIS_SIZE))
         shapes = learned.shapes.create_splines(name) if learned else []
         return Basis((score, *shapes, *polynomials), 1 + len(shapes), TESTED_DEGREE + len(shapes), True)
+    indicators = np.eye(level_count)
     if variable.type == "categorical" and level_count > 2:
         if level_count - 1 <= _MAX_CONTRAST_COUNT:
             directions = np.vstack([directions, complete_basis(directions)])
-        rows = multiply(
-            directions[:_MAX_CONTRAST_COUNT], _orthonormalize(np.eye(level_count)[:-1], level_shares)
-        )
+        rows = multiply(directions[:_MAX_CONTRAST_COUNT], _orthonormalize(indicators[:-1], level_shares))
         main_count = tested_count = len(rows)
     else:
-        powers = np.vander(np.linspace(-1, 1, level_count), min(level_count, CURVE_BASIS_SIZE + 1), True)
-        rows = _orthonormalize(powers.T[1:], level_shares)
+        rows = np.tile(np.linspace(-1, 1, level_count), (min(level_count - 1, CURVE_BASIS_SIZE), 1)).cumprod(
+            0
+        )
+        if is_irregular:
+            rows = np.vstack([rows, indicators[np.argsort(-level_shares, kind="stable")]])
+        rows = _orthonormalize(rows, level_shares)
+        rows = rows[rows.any(axis=1)][:_MAX_IRREGULAR_COUNT]
         main_count, tested_count = 1, min(len(rows), TESTED_DEGREE)
     features = tuple(Levels(name, tuple(row)) for row in rows.round(6).tolist())
-    return Basis(features, main_count, tested_count, len(rows) < level_count - 1)
+    return Basis(features, main_count, tested_count, len(rows) < level_count - 1, is_irregular=is_irregular)
 
 
 def _orthonormalize(rows: Floats, level_shares: Floats) -> Floats:
-    """Apply Gram-Schmidt to the centered `rows`, with `level_shares` as weights."""
+    """Center `rows` and apply Gram-Schmidt, with `level_shares` as weights. A dependent row becomes 0."""
     roots = np.sqrt(level_shares)
     return orthonormalize_rows(np.vstack([np.ones(len(roots)), rows]) * roots)[1:] / roots

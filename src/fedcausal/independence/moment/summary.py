@@ -15,6 +15,7 @@ from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, build_basi
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.moments import ABSENT, Moments
+from fedcausal.independence.moment.omitted_shares import pool_omitted_shares
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
@@ -93,8 +94,8 @@ class Summary:
     def unadjusted_shares(self) -> Floats:
         """By variable: the share of a path through it that a moment test given it may leave."""
         counts = self.pair_counts.diagonal(axis1=1, axis2=2).sum(axis=0)
-        missing_shares = (1 - counts / np.maximum(multiply(self.row_counts, self.is_held), 1)).clip(0, 1)
-        has_shapes = list(map(self.has_shapes, range(len(self.bases))))
+        missing_shares = (1 - counts / np.maximum(self.row_counts @ self.is_held, 1)).clip(0, 1)
+        has_shapes = [self.has_shapes(index) or basis.is_irregular for index, basis in enumerate(self.bases)]
         return np.maximum(parameters.MOMENT_PATH_RATIO * missing_shares, has_shapes)
 
     @cached_property
@@ -236,11 +237,18 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
     correlations = _insert_shapes(pool_degrees(degrees), pool.directions, learned, subgroup_shares)
     order_matrix = repair_matrix(order_correlations.matrix, order_correlations.errors)
     level_shares = [counts / counts.sum() for counts in level_counts]
+    omitted_shares = pool_omitted_shares(dictionary, engine.strata, engine.moments, engine.marginal_answers)
     prevalences = np.array([shares[1] if len(shares) == 2 else np.nan for shares in level_shares])
     return Summary(
         dictionary,
         [
-            build_basis(item, level_shares[index], pool.directions[index], learned.get(index))
+            build_basis(
+                item,
+                level_shares[index],
+                pool.directions[index],
+                learned.get(index),
+                item.name in engine.irregular_names,
+            )._replace(omitted_share=float(omitted_shares[index]))
             for index, item in enumerate(dictionary.variables)
         ],
         correlations._replace(matrix=repair_matrix(correlations.matrix, correlations.errors)),

@@ -1,0 +1,163 @@
+"""Corrects the order's input for common causes that the moments adjust for only in part.
+
+Such a cause leaves a clique among its effects, and the sampler then puts it after them, where no family can
+test them given it. The corrections only change the order. Every claim still rests on tests.
+See journal/hard-cases.md.
+"""
+
+from itertools import combinations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.graph.bitsets import compute_closure
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.matrix_repair import repair_matrix
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.linear_algebra import multiply
+from fedcausal.protocol.tester import Correlations
+
+Flags = NDArray[np.bool_]
+
+# A variable's variance is uncertain if moments may leave this share of a path through it.
+_MIN_UNADJUSTED_SHARE = 0.03
+# Bounds the factor by which missing or clipped values change a variance.
+_MAX_VARIANCE_RATIO = 5.0
+# A model fits a correlation if it leaves this share of it, or this many standard errors.
+_FIT_SHARE, _FIT_Z = 0.3, 3.0
+# A corrected variance must remove this many more edges than it adds.
+_MIN_REMOVED_COUNT = 3
+# An effect of two causes correlates this much with each, and loads this much on their omitted product.
+_MIN_LOADING = 0.1
+# Two causes are independent if they correlate less than this share of the path through a common neighbour.
+_MAX_PATH_SHARE = 0.2
+_FACTOR_SWEEP_COUNT = 20
+_MAX_NEIGHBOUR_COUNT = 16
+
+
+def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
+    """Return `order_correlations`, with the variance of each incomplete or clipped cause that fits best.
+
+    If z is missing by its own value, all its correlations are wrong by one factor. Each edge between two of
+    its neighbours vanishes at some variance of z, and those variances agree if z is the only common cause.
+    `is_parent` is [effect, cause], of one sampled graph.
+    """
+    starts, matrix, errors = summary.order_correlations
+    variances = np.ones(len(is_parent))
+    shares = summary.unadjusted_shares + [basis.omitted_share for basis in summary.bases]
+    for variable in np.flatnonzero(shares > _MIN_UNADJUSTED_SHARE).tolist():
+        if not summary.is_categorical(variable) and not summary.has_shapes(variable):
+            variances[variable] = _fit_variance(summary.order_correlations, is_parent, variable)
+    if (variances == 1).all():
+        return summary.order_correlations
+    deviations = np.sqrt(variances).repeat(np.diff(starts))
+    owners = np.arange(len(variances)).repeat(np.diff(starts))
+    scaled = np.where(owners[:, None] == owners, matrix, matrix / np.outer(deviations, deviations))
+    identity = np.eye(len(matrix))
+    repaired = repair_matrix(scaled - MIN_RESIDUAL_VARIANCE * identity, errors)
+    return Correlations(starts, repaired + MIN_RESIDUAL_VARIANCE * identity, errors)
+
+
+def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int) -> float:
+    starts, matrix, errors = correlations
+    neighbours = _select_neighbours(correlations, is_parent[hub] | is_parent[:, hub], hub)
+    if is_parent[np.ix_(neighbours, neighbours)].sum() < _MIN_REMOVED_COUNT:
+        return 1.0
+    is_ancestor, cells = compute_closure(is_parent.T), []
+    for x, y in combinations(neighbours, 2):
+        if is_ancestor[y, x] or (not is_parent[y, hub] and not is_parent[y, x]):
+            x, y = y, x
+        if is_parent[y, x] or is_parent[y, hub]:
+            given = [item for item in np.flatnonzero(is_parent[y]).tolist() if item not in (x, hub)]
+            block = compute_covariances(matrix, starts[[x, y, hub]].tolist(), _list_rows(starts, given))
+            explained = matrix[starts[hub], starts[hub]] - block[2, 2]
+            path, error = block[0, 2] * block[1, 2], errors[starts[x], starts[y]]
+            cells.append((block[0, 1], path, explained, error, is_parent[y, x]))
+    covariances, paths, explained, pair_errors, is_edge = np.array(cells).T
+    roots = explained + paths / np.where(covariances == 0, 1e-12, covariances)
+    variance = float(np.median(roots))
+    if not 1 / _MAX_VARIANCE_RATIO < variance < _MAX_VARIANCE_RATIO:
+        return 1.0
+    remainders = np.abs(covariances - paths / np.maximum(variance - explained, MIN_RESIDUAL_VARIANCE))
+    is_removed = remainders < _FIT_SHARE * np.abs(covariances) + _FIT_Z * pair_errors
+    removed_count = is_edge.sum() - (~is_removed).sum()
+    return variance if removed_count >= max(_MIN_REMOVED_COUNT, is_edge.sum() / 2) else 1.0
+
+
+def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) -> Flags:
+    """Return `must_precede`, with two independent causes before the effects that share their product.
+
+    A variable that depends on two independent ones is an ancestor of neither, unless paths cancel. A
+    cancellation would not also leave one common factor among the effects.
+    """
+    starts, matrix, errors = summary.order_correlations
+    is_linked, must_precede = is_parent | is_parent.T, must_precede.copy()
+    first = matrix[np.ix_(starts[:-1], starts[:-1])]
+    is_strong = np.abs(first) > _MIN_LOADING
+    is_strong[list(summary.inputs)] = is_strong[:, list(summary.inputs)] = False
+    is_close = is_linked & is_strong
+    for a, b in np.argwhere(np.triu(multiply(is_close, is_close) > 0, 1)).tolist():
+        is_effect = is_strong[a] & is_strong[b] & (is_linked[a] | is_linked[b])
+        is_effect &= abs(first[a, b]) - 2 * errors[starts[a], starts[b]] < _MAX_PATH_SHARE * np.abs(
+            first[a] * first[b]
+        )
+        is_effect[[a, b]] = False
+        effects = _select_neighbours(summary.order_correlations, is_effect, a)
+        if not is_parent[np.ix_(effects, effects)].any():
+            continue
+        effects = _find_factor_members(summary.order_correlations, is_parent, (a, b), effects)
+        # One factor fits any three variables, so the graph must also have failed to separate the causes.
+        if len(effects) > 3 or (len(effects) > 1 and is_linked[a, b]):
+            is_later = compute_closure(must_precede)[np.ix_(effects, [a, b])].T
+            must_precede[np.ix_([a, b], effects)] |= ~is_later
+    return must_precede
+
+
+def _find_factor_members(
+    correlations: Correlations, is_parent: Flags, causes: tuple[int, int], effects: list[int]
+) -> list[int]:
+    """Return those of `effects` that load on a common factor given `causes`, if one factor fits them."""
+    starts, matrix, errors = correlations
+    is_shared = 2 * is_parent[effects].sum(axis=0) > len(effects)
+    given = sorted({*causes, *np.flatnonzero(is_shared).tolist()} - set(effects))
+    covariances = compute_covariances(matrix, starts[effects].tolist(), _list_rows(starts, given))
+    deviations = np.sqrt(covariances.diagonal())
+    is_pair = ~np.eye(len(effects), dtype=np.bool_)
+    partials = covariances / np.outer(deviations, deviations) * is_pair
+    loadings = _fit_loadings(partials)
+    fitted = np.outer(loadings, loadings)
+    tolerances = _FIT_Z * errors[np.ix_(starts[effects], starts[effects])] / np.outer(deviations, deviations)
+    is_member = np.abs(loadings) > _MIN_LOADING
+    is_pair &= np.outer(is_member, is_member)
+    is_fitted = np.abs(partials - fitted) < _FIT_SHARE * np.abs(fitted) + tolerances
+    is_evident = np.abs(fitted) > tolerances
+    # A few effects may also cause each other.
+    if not is_pair.any() or (is_fitted & is_evident)[is_pair].mean() < 0.75:
+        return []
+    return [effect for effect, flag in zip(effects, is_member, strict=True) if flag]
+
+
+def _fit_loadings(partials: Floats) -> Floats:
+    """Fit one factor to the off-diagonal entries by coordinate descent. `partials` has a diagonal of 0."""
+    row, column = divmod(int(np.abs(partials).argmax()), len(partials))
+    root = np.sqrt(max(abs(partials[row, column]), 1e-12))
+    loadings = partials[row] / root
+    loadings[row] = root
+    for index in list(range(len(partials))) * _FACTOR_SWEEP_COUNT:
+        loadings[index] = 0
+        loadings[index] = np.clip((partials[index] * loadings).sum() / ((loadings**2).sum() + 1e-12), -1, 1)
+    return np.asarray(loadings)
+
+
+def _select_neighbours(correlations: Correlations, is_neighbour: Flags, variable: int) -> list[int]:
+    """Return the neighbours that correlate most with `variable`."""
+    starts, matrix, _ = correlations
+    neighbours = np.flatnonzero(is_neighbour)
+    ranks = np.argsort(-np.abs(matrix[starts[variable], starts[neighbours]]), kind="stable")
+    return sorted(neighbours[ranks[:_MAX_NEIGHBOUR_COUNT]].tolist())
+
+
+def _list_rows(starts: NDArray[np.int64], variables: list[int]) -> list[int]:
+    return [row for variable in variables for row in range(starts[variable], starts[variable + 1])]

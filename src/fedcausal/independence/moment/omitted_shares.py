@@ -1,0 +1,73 @@
+"""Measures how much of a variable its features omit, by clipping a long tail or by merging rare levels."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.moments import ABSENT, Moments
+from fedcausal.independence.strata import Stratum
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.features import build_feature_maps
+from fedcausal.queries.marginal.answer import (
+    LOWER_INDEX,
+    MEDIAN_INDEX,
+    UPPER_INDEX,
+    Marginal,
+    decode_marginals,
+)
+
+_POINT_COUNT = 200
+
+
+def pool_omitted_shares(
+    dictionary: Dictionary,
+    strata: Sequence[Stratum],
+    moments: Sequence[Moments],
+    marginal_answers: Sequence[Arrays],
+) -> Floats:
+    """Return `Basis.omitted_share` by variable, averaged over the records."""
+    sums, counts = np.zeros((2, len(dictionary.names)))
+    is_categorical = np.array([item.type == "categorical" for item in dictionary.variables])
+    for stratum, item, answer in zip(strata, moments, marginal_answers, strict=True):
+        held = np.flatnonzero(item.positions != ABSENT)
+        # The tail weight of a level contrast is twice the odds of a merged level.
+        merged_odds = item.tail_weights[item.starts[item.positions[held]]] * is_categorical[held] / 2
+        clipped_shares = measure_clipped_shares(dictionary, stratum.cohort, answer)[held]
+        sums[held] += item.record_count * (merged_odds + clipped_shares)
+        counts[held] += item.record_count
+    return np.asarray(sums / np.maximum(counts, 1))
+
+
+def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
+    """Return, by variable of the dictionary, the share of its linear feature's variance that is clipped.
+
+    The features are constant there, so no test adjusts for the differences among those values. The share is 0
+    if under 1% of the values are clipped on either side, which the bias bound allows for.
+    """
+    marginals = decode_marginals(list(map(dictionary.get_variable, cohort.variable_names)), marginal_answer)
+    indices = [index for index, marginal in enumerate(marginals) if _has_long_tail(marginal)]
+    feature_maps = build_feature_maps(marginals, marginal_answer, indices)
+    shares, probabilities = np.zeros(len(dictionary.names)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
+    for index, feature_map in zip(indices, feature_maps, strict=True):
+        marginal, grid, table = marginals[index], feature_map.grid, feature_map.table[0].astype(np.int64)
+        assert grid is not None
+        limits = table[[0, grid.cell_count - 1]]
+        if np.isin(table[grid.encode_values(marginal.quantiles[[1, -2]])], limits).any():
+            codes = grid.encode_values(marginal.get_quantiles(probabilities))
+            # The sums are exact integers.
+            squares = (_POINT_COUNT * table[codes] - table[codes].sum()) ** 2
+            clipped = squares[np.isin(table[codes], limits) & (codes < grid.cell_count)]
+            shares[dictionary.get_index(marginal.variable.name)] = clipped.sum() / max(squares.sum(), 1)
+    return shares
+
+
+def _has_long_tail(marginal: Marginal) -> bool:
+    """Whether 1% of the values may be clipped. A normal distribution gives 2.3 instead of 3."""
+    if marginal.variable.is_discrete or not marginal.observed_count:
+        return False
+    quantiles, median = marginal.quantiles, marginal.quantiles[MEDIAN_INDEX]
+    deviation = (quantiles[UPPER_INDEX] - quantiles[LOWER_INDEX]) / 2
+    return bool(max(quantiles[-2] - median, median - quantiles[1]) > 3 * deviation)
