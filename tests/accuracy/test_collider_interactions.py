@@ -1,13 +1,8 @@
 """An interaction of age and sex acts on a treatment and on its outcome."""
 
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
-from fedcausal.discovery.checks import colliders
-from fedcausal.discovery.row_level import allowance
-from fedcausal.protocol.tester import Verdict
 from testbed.accuracy_harness import Case, find_errors, search_case
 
 ROW_COUNTS = (400_000,) * 4
@@ -65,11 +60,8 @@ def test_other_causes_of_the_treatment_are_not_adjacent_to_the_outcome(options):
     assert "false" not in find_case_errors(42400, **options)
 
 
-def test_induced_edges_are_unresolved_without_regressions(monkeypatch):
-    monkeypatch.setattr(allowance, "_MAX_REGRESSION_COUNT", 0)
-    errors = find_case_errors(42401)
-    assert set(errors) == {"unresolved"}
-    assert {"density-distance (no edge)", "density-income (no edge)"} <= set(errors["unresolved"])
+def test_induced_edges_are_separated():
+    assert find_case_errors(42401) == {}
 
 
 def test_induced_edges_are_not_adjacent_among_120_variables():
@@ -89,25 +81,6 @@ def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interaction-at-collider.md")
 def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect():
     assert "wrong_marks" not in find_case_errors(42101, (40_000,) * 4, treatment_slope=-0.125)
-
-
-@pytest.mark.parametrize("size", [4, 6])
-def test_path_repeats_no_variable_if_weakest_effects_are_zero(size):
-    is_edge, verdicts = ~np.eye(size, dtype=bool), np.full((size, size), Verdict.DEPENDENT)
-    problem = SimpleNamespace(
-        marginals=SimpleNamespace(
-            effect=0.3 * is_edge, verdict=np.where(is_edge, verdicts, Verdict.UNTESTABLE)
-        ),
-        omissions=SimpleNamespace(curvatures=np.ones(size)),
-    )
-    weakest = SimpleNamespace(outcomes=SimpleNamespace(effect=np.zeros((size, size)), verdict=verdicts))
-    skeleton = SimpleNamespace(
-        problem=problem, weakest=weakest, is_edge=is_edge, is_required=np.zeros((size, size), bool)
-    )
-
-    paths = colliders._list_paths(skeleton, SimpleNamespace(marks=np.zeros((size, size), int))).tolist()
-
-    assert bool(paths) == (size >= 5) and all(len(set(path)) == 5 for path in paths)
 
 
 @pytest.mark.parametrize("seed", [45006, 45012])

@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-from fedcausal.discovery.availability import Availability
 from fedcausal.protocol.graph_document import TestKey as Key
-from fedcausal.protocol.settings import Thresholds
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
@@ -190,26 +189,15 @@ def test_true_edge_is_not_graded_doubtful():
     assert "doubtful" not in {edge.grade for edge in edges if {edge.source, edge.target} in true_pairs}
 
 
-@mark_open("earlier searches can use up the quota for row-level tests")
 def test_graph_does_not_depend_on_the_queries_of_earlier_searches():
     model = generate_model(
         get_scenario("registry", site_count=1, variable_count=20, total_row_count=150_000), 1
     )
-    (name,) = model.site_names
-    first, second = (
-        PooledSites(model.dictionary, {name: model.get_table(name, night)}, night, thread_count=1)
-        for night in range(2)
-    )
-    run_reference(first)
+    tables = {name: model.get_table(name) for name in model.site_names}
+    searched, unsearched = (PooledSites(model.dictionary, tables, 1, thread_count=1) for _ in range(2))
+    run_reference(searched, SearchSettings(variables=model.dictionary.names[:8]))
 
-    def select_unpaid_tests(tests):
-        return [test for test, keys in tests.items() if keys and keys[0].query not in first.bodies[name]]
-
-    continued = run_reference(second, availability=Availability({}, select_unpaid_tests)).graph
-
-    assert [edge.status for edge in continued.edges] == [
-        edge.status for edge in run_reference(second).graph.edges
-    ]
+    assert run_reference(searched).graph == run_reference(unsearched).graph
 
 
 @mark_open("tests that nearly fix a variable decide nothing")

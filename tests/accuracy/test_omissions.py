@@ -28,9 +28,9 @@ def test_effects_of_a_selectively_recorded_cause_are_not_adjacent(draw_effect, c
     assert "false" not in find_errors(case, search_case(case, ROW_COUNTS).graph)
 
 
-def test_cause_that_is_missing_at_random_leaves_no_share_of_its_paths():
-    result = search_case(CASES["missing_at_random_30"], ROW_COUNTS)
-    assert not result.inspector.load_engine().omissions.path_shares.any()
+def test_chain_that_is_missing_at_random_has_no_error():
+    case = CASES["missing_at_random_30"]
+    assert find_errors(case, search_case(case, ROW_COUNTS).graph) == {}
 
 
 def test_suppressed_levels_of_a_cause_give_no_false_edge():

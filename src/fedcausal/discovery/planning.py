@@ -9,7 +9,7 @@ import numpy as np
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.pinning import pin_orders
-from fedcausal.discovery.skeleton.families import build_family, list_responses
+from fedcausal.discovery.skeleton.families import build_family, find_strong_pairs, list_responses
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.design import Regression, RoundDesign, encode_design
@@ -62,6 +62,7 @@ def _build_families(
     rhos = [get_round_price(item.price, round_name, item.min_record_count).rho for item in noise_plans]
     variance = _SQUARED_NORM_PER_FAMILY * (len(regressions) + 5) * np.mean(0.5 / np.array(rhos))
     summary, families = engine.summary, []
+    strong_pairs = find_strong_pairs(fit for item in engine.families.regressions for fit in item.fits)
     for regression in regressions:
         earlier = [item for item in engine.families.regressions if item.regression.child == regression.child]
         fits = [fit for item in earlier for fit in item.fits]
@@ -72,6 +73,7 @@ def _build_families(
                     regression,
                     response,
                     [fit for fit in fits if fit.family.response == response],
+                    strong_pairs,
                     float(np.sqrt(variance)),
                 )
                 for response in list_responses(summary, regression.child)

@@ -33,6 +33,9 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     for test in evidence.open_challenges[pair]:
         # No sampled graph has hidden causes. Those add an edge, which a subset of the parents removes.
         own_limit = max(limit, parameters.MAX_CANCELLATION * (test.key.given < first.key.given))
+        if test.key.pair != pair and test.key.given == first.key.given:
+            # The same set cancels nothing. The reversed family has the better model.
+            own_limit = 1.0
         bound = abs(test.effect) + parameters.PRECISION_Z * test.error
         if test.verdict == Verdict.INDEPENDENT and bound < own_limit * abs(first.effect):
             tests.append(test)

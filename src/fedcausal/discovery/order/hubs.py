@@ -33,7 +33,6 @@ _MIN_REMOVED_COUNT = 3
 _MIN_LOADING = 0.1
 # Two causes are independent if they correlate less than this share of the path through a common neighbour.
 _MAX_PATH_SHARE = 0.2
-_FACTOR_SWEEP_COUNT = 20
 _MAX_NEIGHBOUR_COUNT = 16
 
 
@@ -105,14 +104,20 @@ def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) ->
         )
         is_effect[[a, b]] = False
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
-        if not is_parent[np.ix_(effects, effects)].any():
+        if not _is_dense(is_linked, (a, b), effects):
             continue
         effects = _find_factor_members(summary.order_correlations, is_parent, (a, b), effects)
-        # One factor fits any three variables, so the graph must also have failed to separate the causes.
-        if len(effects) > 3 or (len(effects) > 1 and is_linked[a, b]):
+        if _is_dense(is_linked, (a, b), effects):
             is_later = compute_closure(must_precede)[np.ix_(effects, [a, b])].T
             must_precede[np.ix_([a, b], effects)] |= ~is_later
     return must_precede
+
+
+def _is_dense(is_linked: Flags, causes: tuple[int, int], effects: list[int]) -> bool:
+    """Return whether the graph has more edges among the variables than the two causes and a factor need."""
+    variables = [*causes, *effects]
+    parameter_count = 2 * len(effects) + min(len(effects), len(effects) * (len(effects) - 1) // 2)
+    return len(effects) > 1 and is_linked[np.ix_(variables, variables)].sum() // 2 > parameter_count
 
 
 def _find_factor_members(
@@ -140,15 +145,15 @@ def _find_factor_members(
 
 
 def _fit_loadings(partials: Floats) -> Floats:
-    """Fit one factor to the off-diagonal entries by coordinate descent. `partials` has a diagonal of 0."""
-    row, column = divmod(int(np.abs(partials).argmax()), len(partials))
-    root = np.sqrt(max(abs(partials[row, column]), 1e-12))
-    loadings = partials[row] / root
-    loadings[row] = root
-    for index in list(range(len(partials))) * _FACTOR_SWEEP_COUNT:
-        loadings[index] = 0
-        loadings[index] = np.clip((partials[index] * loadings).sum() / ((loadings**2).sum() + 1e-12), -1, 1)
-    return np.asarray(loadings)
+    """Fit one factor by the median of the tetrad ratios, which ignores a few direct effects."""
+    size = len(partials)
+    squares = np.abs(partials).max(axis=1)
+    for index in range(size if size > 2 else 0):
+        first, second = np.array(list(combinations([item for item in range(size) if item != index], 2))).T
+        products, others = partials[index, first] * partials[index, second], partials[first, second]
+        squares[index] = max(np.median(products * others / (others**2 + 1e-12)), 0)
+    anchor = int(squares.argmax())
+    return np.asarray(np.sqrt(squares.clip(0, 1)) * np.where(partials[anchor] < 0, -1, 1))
 
 
 def _select_neighbours(correlations: Correlations, is_neighbour: Flags, variable: int) -> list[int]:

@@ -1,7 +1,7 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
 from concurrent.futures import Executor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, partial
 
 import numpy as np
@@ -49,26 +49,27 @@ class Orders:
 def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
     """Sample one graph, correct the input for the cliques in it, and sample the orders."""
     must_precede = find_precedence(summary, knowledge)
-    model = create_pairwise_model(summary.order_correlations)
-    pilot = np.argsort(_run_chain(model, must_precede, _CHAIN_COUNT)[-1], kind="stable")
-    is_parent = fit_parents(model, pilot, must_precede).is_parent
+    pilot = _run_chain(create_pairwise_model(summary.order_correlations), must_precede, _CHAIN_COUNT)[-1]
+    is_parent = _fit_graph(create_pairwise_model(summary.order_correlations), pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
-    summary = replace(summary, order_correlations=correct_variances(summary, is_parent))
-    return summarize_orders(summary, sample_positions(summary, must_precede, pool), must_precede)
+    run_chain = partial(
+        _run_chain, create_pairwise_model(correct_variances(summary, is_parent)), must_precede
+    )
+    positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
+    return summarize_orders(summary, positions, must_precede)
 
 
 def _run_chain(model: Model, must_precede: NDArray[np.bool_], seed: int) -> NDArray[np.int16]:
+    """Return [sample, variable]: the position of each variable in each sampled order."""
     depths = compute_closure(must_precede).sum(axis=0)
     start = np.lexsort((draw_keys(seed, np.arange(len(depths))), depths))
     return sample_orders(model, start, must_precede, seed)
 
 
-def sample_positions(
-    summary: Summary, must_precede: NDArray[np.bool_], pool: Executor | None = None
-) -> NDArray[np.int16]:
-    """Return [sample, variable]: the position of each variable in each sampled order."""
-    run_chain = partial(_run_chain, create_pairwise_model(summary.order_correlations), must_precede)
-    return np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
+def _fit_graph(model: Model, positions: NDArray[np.int16]) -> NDArray[np.bool_]:
+    """Return [effect, cause] for one order."""
+    is_fixed = np.ones((len(positions), len(positions)), np.bool_)
+    return fit_parents(model, np.argsort(positions, kind="stable"), is_fixed).is_parent
 
 
 def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np.bool_]:
@@ -92,13 +93,10 @@ def summarize_orders(
     summary: Summary, positions: NDArray[np.int16], must_precede: NDArray[np.bool_]
 ) -> Orders:
     """`positions` has the position of each variable in each sampled order."""
-    model, selected = (
-        create_pairwise_model(summary.order_correlations),
-        positions[:: -(-len(positions) // _GRAPH_COUNT)],
-    )
-    is_parent = np.array(
-        [fit_parents(model, np.argsort(row, kind="stable"), must_precede).is_parent for row in selected]
-    )
+    pilot = _fit_graph(create_pairwise_model(summary.order_correlations), positions[-1])
+    model = create_pairwise_model(correct_variances(summary, pilot))
+    selected = positions[:: -(-len(positions) // _GRAPH_COUNT)]
+    is_parent = np.array([_fit_graph(model, row) for row in selected])
     for derived, inputs in summary.inputs.items():
         is_parent[:, derived] = np.isin(np.arange(len(must_precede)), list(inputs))
     # [a, b]: the votes for a before b, less those against.

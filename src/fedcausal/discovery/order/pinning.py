@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
-from fedcausal.discovery.order.orders import Orders, find_precedence, sample_positions, summarize_orders
+from fedcausal.discovery.order.orders import Orders, find_orders, find_precedence, summarize_orders
 from fedcausal.independence.family.design import PinnedOrders
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.errors import InputError
@@ -43,4 +43,4 @@ def resolve_orders(
             ranks = positions.argsort(axis=1, kind="stable").argsort(axis=1, kind="stable").astype(np.int16)
             orders = summarize_orders(summary, ranks, must_precede & is_earlier)
             return replace(orders, consensus=columns.argsort(kind="stable").tolist())
-    return summarize_orders(summary, sample_positions(summary, knowledge, pool), must_precede)
+    return find_orders(summary, knowledge, pool)

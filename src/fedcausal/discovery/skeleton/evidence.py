@@ -50,10 +50,9 @@ class Evidence:
         regressions = self.tester.regressions
         indices = {key.regression for key in self.parent_keys if key.regression is not None}
         ranked = sorted(indices, key=lambda index: (len(regressions[index].members), index))
-        fits = {regressions[index].child: self.tester.fits[index][0] for index in ranked}
-        return SharedProducts(
-            self.summary, self.order, {child: fit.term_effects for child, fit in fits.items()}
-        )
+        latest = {regressions[index].child: index for index in ranked}
+        effects = {child: self.tester.get_term_effects(index) for child, index in latest.items()}
+        return SharedProducts(self.summary, self.order, self.parents, effects)
 
     def _run_moment_tests(self, keys: Sequence[TestKey]) -> list[Test]:
         return list(map(self.products.widen_test, self.tester.run_tests(keys)))
@@ -135,6 +134,13 @@ class Evidence:
                 test = choose_test(test, min(matches, key=lambda item: len(item.key.given ^ given)))
             if not _shows_dependence(test):
                 challenges[pair].append(test)
+        for (y, x), tests in family_tests.items():
+            # These families have the earlier variable as their response.
+            if (x, y) in self.tests and self.tests[x, y].verdict != Verdict.INDEPENDENT:
+                for test in tests:
+                    is_precise = abs(self.tests[x, y].effect) > parameters.MIN_CHALLENGE_Z * test.error
+                    if is_precise and not _shows_dependence(test):
+                        challenges[x, y].append(test)
         return dict(challenges)
 
 

@@ -1,7 +1,7 @@
 """Builds the families of a regression: their terms, their coefficients and their shares of the noise."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import combinations, product
 
 import numpy as np
@@ -10,7 +10,13 @@ from fedcausal.discovery.skeleton.start_values import estimate_coefficients
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.statistic import FamilyFit
-from fedcausal.independence.family.terms import MASK_POSITION, FeatureId, IndexedFamily, Term
+from fedcausal.independence.family.terms import (
+    MASK_POSITION,
+    FeatureId,
+    IndexedFamily,
+    Term,
+    is_strong_product,
+)
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.numerics.linear_algebra import multiply
@@ -28,14 +34,29 @@ def list_responses(summary: Summary, child: int) -> list[FeatureId]:
     return [FeatureId(child, position) for position in range(min(count, parameters.MAX_RESPONSE_COUNT))]
 
 
+def find_strong_pairs(
+    fits: Iterable[FamilyFit], min_effect: float = parameters.MIN_STRONG_PRODUCT
+) -> set[frozenset[int]]:
+    """Return the pairs of variables whose product has a significant effect in one of `fits`."""
+    return {
+        frozenset(feature.variable for feature in term)
+        for fit in fits
+        for term, effect in fit.term_effects.items()
+        if len(term) == 2 and abs(effect) > min_effect
+    }
+
+
 def build_family(
     summary: Summary,
     regression: Regression,
     response: FeatureId,
     earlier_fits: Sequence[FamilyFit],
+    strong_pairs: Set[frozenset[int]],
     expected_noise: float,
 ) -> IndexedFamily:
-    """`expected_noise` is about the deviation of the noise on a site's standardized score in this round."""
+    """`strong_pairs` is from `find_strong_pairs`. `expected_noise` is about the deviation of the noise on a
+    site's standardized score in this round.
+    """
     child, names, shares = regression.child, summary.dictionary.names, summary.subgroup_shares
     # A binary selector is constant in its subgroup.
     members = frozenset(
@@ -56,9 +77,13 @@ def build_family(
         if len(term) == 1:
             strengths[term[0].variable] += value**2 * shares[child, term[0].variable]
     is_detailed = noise_error < parameters.MAX_DETAILED_ERROR * weight
-    effects = {term: value for fit in earlier_fits for term, value in fit.term_effects.items()}
+    known_pairs = strong_pairs | find_strong_pairs(earlier_fits, 0.0)
     weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
-    weights |= _choose_products(summary, child, strengths, effects, is_detailed)
+    weights |= _choose_products(summary, child, strengths, known_pairs, is_detailed)
+    for first, second in [term for term in weights if is_strong_product(term, coefficients.get(term, 0.0))]:
+        for term in (first._replace(position=1), second), (first, second._replace(position=1)):
+            if all(position < len(summary.bases[variable].features) for variable, position in term):
+                weights[term] = _ADJUSTING_WEIGHTS[2]
     masks = _choose_masks(summary, regression)
     mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
     kept = set(
@@ -128,23 +153,24 @@ def _choose_products(
     summary: Summary,
     child: int,
     strengths: Mapping[int, float],
-    effects: Mapping[Term, float],
+    known_pairs: Set[frozenset[int]],
     is_detailed: bool,
 ) -> dict[Term, float]:
-    """`strengths` has the variance that each member adds to the predictor. `effects` has the terms that
-    were significant in an earlier family.
+    """`strengths` has the variance that each member adds to the predictor. `known_pairs` come first.
 
     Effects of two causes can take over their strength, so a member counts with at least its own correlation.
     The product of two close correlates is nearly a sum of their squares.
     """
     starts, matrix, _ = summary.correlations
-    known_pairs = {(term[0].variable, term[1].variable) for term in effects if len(term) == 2}
     shares = {
         item: max(value * summary.deviations[child] ** 2, matrix[starts[child], starts[item]] ** 2)
         for item, value in strengths.items()
     }
     ranks = {
-        (a, b): ((a, b) in known_pairs, shares[a] * shares[b] * (1 - abs(matrix[starts[a], starts[b]])) ** 4)
+        (a, b): (
+            frozenset((a, b)) in known_pairs,
+            shares[a] * shares[b] * (1 - abs(matrix[starts[a], starts[b]])) ** 4,
+        )
         for a, b in combinations(strengths, 2)
         if summary.selectors.get(a) != b and summary.selectors.get(b) != a
     }

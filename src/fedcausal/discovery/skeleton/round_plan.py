@@ -10,8 +10,9 @@ from fedcausal.discovery.skeleton.plan import plan_regressions
 from fedcausal.discovery.skeleton.term_budget import select_regressions
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
-from fedcausal.independence.family.verdicts import Test, compute_notable_effect
+from fedcausal.independence.family.verdicts import Test, TestKey, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.protocol.tester import Verdict
 
 # The value of a test that repeats an independence.
@@ -27,6 +28,7 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     challenges = {
         item: value for y in children if is_repair for item, value in _plan_challenges(evidence, y).items()
     }
+    challenges |= _plan_reversals(evidence) if is_repair else {}
     selected = select_regressions(
         evidence.summary, challenges | regressions, parameters.TERM_BUDGETS[is_repair]
     )
@@ -119,6 +121,34 @@ def _plan_challenges(evidence: Evidence, y: int) -> dict[Regression, float]:
         for members, tests in tests_by_members.items()
         for item in plan_regressions(evidence.summary, y, members, tests)
     }
+
+
+def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
+    """Make a binary `x` the response if the curvature of its risk in the shared causes may explain its edge.
+
+    A family is unbiased if the model of either end is right. Only a response has a logistic model.
+    """
+    summary, values = evidence.summary, {}
+    starts, matrix, _ = summary.correlations
+    for (x, y), test in evidence.tests.items():
+        given = test.key.given
+        is_reversible = (
+            summary.is_binary(x) and not summary.is_binary(y) and not {x, y} & summary.inputs.keys()
+        )
+        if (
+            x in evidence.parents[y]
+            and is_reversible
+            and len(given) > 2
+            and not evidence.knowledge.is_required[x, y]
+        ):
+            partials = compute_covariances(matrix, starts[[x, y]].tolist(), summary.list_rows(sorted(given)))
+            shared = matrix[starts[x], starts[y]] - partials[0, 1]
+            # The squares of two linear predictors have twice the square of their covariance.
+            bias = shared * shared * abs(1 - 2 * summary.prevalences[x]) / summary.deviations[x]
+            if abs(test.effect) < bias:
+                reverse = test._replace(key=TestKey(y, x, given), positions=(0, 0))
+                values |= dict.fromkeys(plan_regressions(summary, x, given | {y}, {y: reverse}), 1.0)
+    return values
 
 
 def _rate_challenge(test: Test) -> float:

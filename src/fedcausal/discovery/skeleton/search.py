@@ -37,7 +37,9 @@ def _apply_round(evidence: Evidence, regressions: Mapping[int, Regression]) -> E
         y = regression.child
         tested = [x for x in sorted(regression.tested) if positions[x] < positions[y]]
         if regression.is_challenge:
-            challenge_keys += [TestKey(x, y, regression.members - {x}, index) for x in tested]
+            challenge_keys += [
+                TestKey(x, y, regression.members - {x}, index) for x in sorted(regression.tested)
+            ]
         elif all(positions[member] < positions[y] for member in regression.members):
             regression_indices[y] |= {x: index for x in tested if _has_parents(evidence, regression, x)}
     parents, parent_keys = dict(evidence.parents), list(evidence.parent_keys)

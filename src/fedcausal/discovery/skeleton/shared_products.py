@@ -4,6 +4,7 @@ A moment test is additive. If a product of two conditioners acts on both ends, o
 conditioner, it is a hidden common cause for that test. See journal/hard-cases.md.
 """
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -20,13 +21,19 @@ from fedcausal.protocol.tester import Verdict
 _MIN_LOADING = 0.02
 # The loadings are noisy, so conditioners are taken to leave at least this share of a product's variance.
 _MIN_RESIDUAL_SHARE = 0.1
+# A child of both factors whose family lacks a strong product may have this share of its largest effect.
+_UNMEASURED_SHARE = 0.3
 # The lack of fit, as a multiple of the predicted bias.
 _BIAS_RATIO = 1.5
 
 
 class SharedProducts:
     def __init__(
-        self, summary: Summary, order: Sequence[int], effects: Mapping[int, Mapping[Term, float]]
+        self,
+        summary: Summary,
+        order: Sequence[int],
+        parents: Mapping[int, frozenset[int]],
+        effects: Mapping[int, Mapping[Term, float]],
     ) -> None:
         """`effects` has, by child, the `term_effects` of a family given its parents."""
         self._summary = summary
@@ -40,12 +47,20 @@ class SharedProducts:
         self._factors = [frozenset(feature.variable for feature in term) for term in rows]
         # Shape (product, variable): the correlation, directly and through the variable's parents.
         self._loadings = np.zeros((len(rows), len(summary.bases)))
+        strongest = {term: max(abs(own.get(term, 0.0)) for own in effects.values()) for term in rows}
         for child in order:
             for term, value in effects.get(child, {}).items():
                 if term in rows:
                     self._loadings[rows[term], child] += value
                 elif len(term) == 1 and term[0].position == 0:
                     self._loadings[:, child] += value * self._loadings[:, term[0].variable]
+            for term, row in rows.items():
+                is_unmeasured = self._factors[row] <= parents[child] and term not in effects.get(
+                    child, {term: 0}
+                )
+                if is_unmeasured and strongest[term] > parameters.MIN_STRONG_PRODUCT:
+                    loading = self._loadings[row, child]
+                    self._loadings[row, child] += math.copysign(_UNMEASURED_SHARE * strongest[term], loading)
         self._loadings *= np.abs(self._loadings) > _MIN_LOADING
         self._own_rows = [np.flatnonzero(column).tolist() for column in self._loadings.T]
 

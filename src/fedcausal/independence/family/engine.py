@@ -21,7 +21,7 @@ from fedcausal.independence.family.site_estimates import (
     omit_site,
 )
 from fedcausal.independence.family.statistic import Estimate, FamilyFit
-from fedcausal.independence.family.terms import FeatureId, IndexedFamily
+from fedcausal.independence.family.terms import FeatureId, IndexedFamily, Term
 from fedcausal.independence.family.verdicts import (
     Test,
     TestKey,
@@ -111,6 +111,10 @@ class FamilyEngine:
             and item.regression.members <= given | {x, y} - {child} <= item.regression.variables
         ]
         return max(matches, default=None)
+
+    def get_term_effects(self, regression_index: int) -> dict[Term, float]:
+        fits = self.regressions[regression_index].fits
+        return fits[0].term_effects if fits else {}
 
     def compute_records(self, batch: TestBatch) -> Records:
         records = np.zeros(len(batch), RECORD_DTYPE)

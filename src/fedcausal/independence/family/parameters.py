@@ -21,6 +21,9 @@ MAX_UNDETECTED_EFFECT = 0.3
 
 # The products; the polynomials from degree 3 on; the directions of a variable with many levels.
 HELD_OUT_RATIO = 0.5
+# A product whose coefficient exceeds the second number. Its products of higher degree are held out instead.
+STRONG_PRODUCT_RATIO = 0.03
+MIN_STRONG_PRODUCT = 0.1
 # The last two polynomials. If they still matter, the series converges slowly, as that of a step does.
 LAST_CURVE_RATIO = 2.0
 # All conditioners, for their clipped tails, their rounding and the noise in a learned shape.

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily, Term
+from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily, Term, is_strong_product
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
@@ -161,16 +161,16 @@ class FamilyFit:
 
     @cached_property
     def term_effects(self) -> dict[Term, float]:
-        """The significant terms of the full model, with their slopes on the standardized response."""
+        """Each term's slope on the standardized response in the full model, or 0 unless it is significant."""
         if (result := self.fit_coefficients(list(range(len(self.family.terms))))) is None:
             return {}
         coefficients, scale = self.family.coefficients + result[0], 1.0
         if self.family.is_logistic:
             scale = self._correlation_scale / self._summary.deviations[self.family.response.variable]
         return {
-            term: float(value * scale)
+            term: float(value * scale * (abs(value) > parameters.PARENT_Z * error))
             for term, value, error in zip(self.family.terms, coefficients, result[1], strict=True)
-            if term and abs(value) > parameters.PARENT_Z * error
+            if term
         }
 
     def estimate_effects(self, variable: int, given: frozenset[int]) -> list[Estimate]:
@@ -214,7 +214,7 @@ class FamilyFit:
                 compute_scores(self._residualize(pool, tested, indices), indices)[0] - scores
             )
         weights[adjusted, -1] -= steps
-        variances = (residuals * (pool.information @ residuals)).sum(axis=0)
+        variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
         site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
         # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
         summary = self._summary
@@ -238,7 +238,7 @@ class FamilyFit:
 
     def _pool_sites(self, sites: Indices) -> _Pool:
         weights = self._weights[sites]
-        factors = (weights**2 @ self._filter_factors[sites] ** 4) ** 0.25
+        factors = (multiply(weights**2, self._filter_factors[sites] ** 4)) ** 0.25
         information = multiply(weights, self._information[sites].reshape(len(sites), -1))
         information = information.reshape(len(factors), -1)
         total, measured = information[0, 0], information.diagonal()
@@ -266,10 +266,13 @@ class FamilyFit:
         """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
         family, bases = self.family, self.family.bases
         curves, last_curves, interactions, directions = set(), set(), set(), set()
+        strong_products = set()
         for index in adjusted[1:]:
             variable, position = family.terms[index][0]
             basis = bases[variable]
-            if len(family.terms[index]) > 1:
+            if is_strong_product(family.terms[index], family.coefficients[index]):
+                strong_products.add(index)
+            elif len(family.terms[index]) > 1:
                 interactions.add(index)
             elif basis.is_truncated and position > basis.main_count:
                 curves.add(index)
@@ -283,6 +286,7 @@ class FamilyFit:
             if len(term := family.terms[index]) == 1 and term[0].variable in given:
                 strengths[term[0].variable] += family.coefficients[index] ** 2
         weights = {frozenset((a, b)): strengths[a] * strengths[b] for a, b in combinations(strengths, 2)}
+        weights |= dict.fromkeys((self._term_variables[index] for index in sorted(strong_products)), 0.0)
         pairs = {self._term_variables[index] for index in interactions}
         total, included = (
             sum(weights.values()),
@@ -294,6 +298,7 @@ class FamilyFit:
                 + min((total - included) / (included + 1e-12), _MAX_OMITTED_PRODUCT_RATIO),
                 interactions,
             ),
+            (parameters.STRONG_PRODUCT_RATIO, strong_products),
             (parameters.HELD_OUT_RATIO, curves),
             (parameters.LAST_CURVE_RATIO, last_curves),
             (parameters.HELD_OUT_RATIO, directions),

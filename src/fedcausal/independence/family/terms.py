@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.bases import Basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.protocol.family_queries import Family
@@ -23,6 +24,12 @@ class FeatureId(NamedTuple):
 
 # The product of the features. The empty tuple is the intercept.
 Term = tuple[FeatureId, ...]
+
+
+def is_strong_product(term: Term, coefficient: float) -> bool:
+    """A family with a strong product also has its factors' products with the other's quadratic."""
+    is_linear = len(term) == 2 and not term[0].position and not term[1].position
+    return is_linear and abs(coefficient) > parameters.MIN_STRONG_PRODUCT
 
 
 @dataclass(frozen=True)

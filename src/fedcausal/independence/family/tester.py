@@ -1,10 +1,11 @@
 """The tests of one search, by the indices of its own variables."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
 from fedcausal.independence.family.design import Regression
+from fedcausal.independence.family.terms import FeatureId, Term
 from fedcausal.independence.family.verdicts import Test, TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_adjustments
@@ -22,12 +23,15 @@ class Tester:
         summary: Summary,
         variables: Sequence[int],
         rounds: Sequence[Sequence[Regression]],
+        get_effects: Callable[[int], Mapping[Term, float]],
         rule: VerdictRule,
         max_depth: int = MAX_GIVEN_COUNT,
     ) -> None:
-        """`summary` and `rounds` span the dictionary, and `rule` reads the records."""
+        """`summary` and `rounds` span the dictionary. `get_effects` returns the `term_effects` of a
+        regression of the plan, and `rule` reads the records.
+        """
         self.summary, self.variables = summary.select_variables(variables), np.array(variables, np.int64)
-        self.max_depth, self._rule = max_depth, rule
+        self.max_depth, self._get_effects, self._rule = max_depth, get_effects, rule
         positions, start = {variable: position for position, variable in enumerate(variables)}, 0
         # The regressions that have no hidden member by their index in the plan, and each round's indices.
         self.regressions: dict[int, Regression] = {}
@@ -56,6 +60,15 @@ class Tester:
                     test._replace(verdict=Verdict.INCONCLUSIVE, is_truncated=True) if is_truncated else test
                 )
         return [self._tests[key] for key in keys]
+
+    def get_term_effects(self, regression_index: int) -> dict[Term, float]:
+        """Return the `term_effects` of the regression's first family, without those of hidden variables."""
+        positions = {variable: position for position, variable in enumerate(self.variables.tolist())}
+        return {
+            tuple(FeatureId(positions[variable], position) for variable, position in term): effect
+            for term, effect in self._get_effects(regression_index).items()
+            if all(variable in positions for variable, _ in term)
+        }
 
     def build_batch(self, keys: Sequence[TestKey], method: Method) -> TestBatch:
         """Return `keys`, which all have `method`, by the indices of the dictionary."""

@@ -94,7 +94,7 @@ class Summary:
     def unadjusted_shares(self) -> Floats:
         """By variable: the share of a path through it that a moment test given it may leave."""
         counts = self.pair_counts.diagonal(axis1=1, axis2=2).sum(axis=0)
-        missing_shares = (1 - counts / np.maximum(self.row_counts @ self.is_held, 1)).clip(0, 1)
+        missing_shares = (1 - counts / np.maximum(multiply(self.row_counts, self.is_held), 1)).clip(0, 1)
         has_shapes = [self.has_shapes(index) or basis.is_irregular for index, basis in enumerate(self.bases)]
         return np.maximum(parameters.MOMENT_PATH_RATIO * missing_shares, has_shapes)
 
