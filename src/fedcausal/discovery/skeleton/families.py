@@ -77,7 +77,7 @@ def build_family(
         if len(term) == 1:
             strengths[term[0].variable] += value**2 * shares[child, term[0].variable]
     is_detailed = noise_error < parameters.MAX_DETAILED_ERROR * weight
-    known_pairs = strong_pairs | find_strong_pairs(earlier_fits, 0.0)
+    known_pairs = dict.fromkeys(find_strong_pairs(earlier_fits, 0.0), 1) | dict.fromkeys(strong_pairs, 2)
     weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
     weights |= _choose_products(summary, child, strengths, known_pairs, is_detailed)
     for first, second in [term for term in weights if is_strong_product(term, coefficients.get(term, 0.0))]:
@@ -153,10 +153,10 @@ def _choose_products(
     summary: Summary,
     child: int,
     strengths: Mapping[int, float],
-    known_pairs: Set[frozenset[int]],
+    known_pairs: Mapping[frozenset[int], int],
     is_detailed: bool,
 ) -> dict[Term, float]:
-    """`strengths` has the variance that each member adds to the predictor. `known_pairs` come first.
+    """`strengths` has the variance that each member adds to the predictor. `known_pairs` come first, by priority.
 
     Effects of two causes can take over their strength, so a member counts with at least its own correlation.
     The product of two close correlates is nearly a sum of their squares.
@@ -168,7 +168,7 @@ def _choose_products(
     }
     ranks = {
         (a, b): (
-            frozenset((a, b)) in known_pairs,
+            known_pairs.get(frozenset((a, b)), 0),
             shares[a] * shares[b] * (1 - abs(matrix[starts[a], starts[b]])) ** 4,
         )
         for a, b in combinations(strengths, 2)

@@ -118,12 +118,21 @@ def select_parents(
         dropped = [
             test
             for test, moment_test in zip(dropped, moment_tests, strict=True)
-            if choose_test(moment_test, test).verdict == Verdict.INDEPENDENT
+            if _is_needless(moment_test, test)
         ]
         if added:
             parents = summary.add_selectors(parents | {max(added, key=lambda test: test.net_z).key.x})
         elif dropped:
             parents -= {min(dropped, key=lambda test: abs(test.effect) / test.error).key.x}
+
+
+def _is_needless(moment_test: Test, family_test: Test) -> bool:
+    """A doubtful parent becomes a candidate, whose test is more precise because its coefficient is 0."""
+    verdict = choose_test(moment_test, family_test).verdict
+    is_halved = (
+        2 * abs(family_test.effect) < abs(moment_test.effect) > parameters.DEPENDENT_Z * moment_test.error
+    )
+    return verdict == Verdict.INDEPENDENT or (verdict == Verdict.INCONCLUSIVE and is_halved)
 
 
 def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:

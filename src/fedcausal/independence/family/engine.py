@@ -14,6 +14,7 @@ import numpy as np
 
 from fedcausal.independence.description import INTERVAL_Z, SiteEffect, TestDescription
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, decode_design
+from fedcausal.independence.family.parameters import MAX_MEAN_SHIFT
 from fedcausal.independence.family.site_estimates import (
     build_record,
     group_by_site,
@@ -30,7 +31,7 @@ from fedcausal.independence.family.verdicts import (
     select_deciding_test,
 )
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import CANNOT_SEPARATE, RECORD_DTYPE, Records
 from fedcausal.independence.strata import select_strata
 from fedcausal.protocol import graph_document
 from fedcausal.protocol.answers import AnswerKey
@@ -242,6 +243,11 @@ class FamilyEngine:
 
     def _build_record(self, key: TestKey, feature: _Feature) -> Records:
         record = build_record(feature.estimate, compute_notable_effect(self._summary, key.x, key.y))
+        if (
+            max(self._summary.mean_shifts[key.x, key.y], self._summary.mean_shifts[key.y, key.x])
+            > MAX_MEAN_SHIFT
+        ):
+            record["limitations"] |= CANNOT_SEPARATE
         positions = feature.estimate.position, feature.family.response.position
         record["x_position"], record["y_position"] = positions if key.x < key.y else positions[::-1]
         return record

@@ -189,7 +189,8 @@ class FamilyFit:
             index for index in adjusted if len(self.family.terms[index]) < 2 or not is_gated[:, index].any()
         ]
         is_complete = is_released[:, 0, tested[0]] & ~is_gated[:, adjusted].any(axis=1)
-        if not len(sites := np.flatnonzero(is_complete)):
+        is_fixed = self._predict_variance(self.family.response.variable, given) < _MIN_RESIDUAL_SHARE
+        if is_fixed or not len(sites := np.flatnonzero(is_complete)):
             return []
         pool = self._pool_sites(sites)
         weights = self._residualize(pool, tested, adjusted)
@@ -217,13 +218,9 @@ class FamilyFit:
         variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
         site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
         # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
-        summary = self._summary
-        [[pooled_variance]] = compute_covariances(
-            summary.get_matrix(variable),
-            [summary.correlations.starts[variable]],
-            summary.list_rows(sorted(given)),
+        scale = self._correlation_scale * max(
+            1, self._predict_variance(variable, given) * pool.information[0, 0] / variances[0]
         )
-        scale = self._correlation_scale * max(1, pooled_variance * pool.information[0, 0] / variances[0])
         return [
             self._combine_sites(
                 sites,
@@ -235,6 +232,12 @@ class FamilyFit:
             )
             for column, index in enumerate(kept)
         ]
+
+    def _predict_variance(self, variable: int, given: frozenset[int]) -> float:
+        """Return the variance of the variable's first feature given `given`, by the pooled matrix."""
+        summary = self._summary
+        rows, conditioners = [summary.correlations.starts[variable]], summary.list_rows(sorted(given))
+        return float(compute_covariances(summary.get_matrix(variable), rows, conditioners)[0, 0])
 
     def _pool_sites(self, sites: Indices) -> _Pool:
         weights = self._weights[sites]
@@ -305,7 +308,7 @@ class FamilyFit:
         )
         yield from ((ratio, group) for ratio, group in groups if group)
         yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
-        for variable in sorted(given):
+        for variable in sorted(given & family.variables):
             if bases[variable].is_truncated and bases[variable].omitted_share:
                 is_merged = self._summary.is_categorical(variable)
                 ratio = parameters.MERGED_LEVEL_RATIO if is_merged else parameters.CLIPPED_TAIL_RATIO
