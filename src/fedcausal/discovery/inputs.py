@@ -1,6 +1,6 @@
 """All that the method reads of a roster. The plan and a search share this, and an oracle can replace it."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 
@@ -13,6 +13,7 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.search import gather_evidence
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.design import RoundDesign
+from fedcausal.independence.family.terms import Term
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.records import Records
@@ -32,6 +33,8 @@ class SearchInputs:
     get_records: Callable[[TestBatch], Records]
     # Its threads have no effect on any result.
     pool: Executor | None = None
+    # By the index of a regression of `designs`: see `FamilyFit.term_effects`.
+    get_term_effects: Callable[[int], Mapping[Term, float]] = lambda _: {}
 
     @property
     def is_usable(self) -> NDArray[np.bool_]:
@@ -42,7 +45,13 @@ class SearchInputs:
 def read_inputs(engine: TestEngine, get_records: Callable[[TestBatch], Records]) -> SearchInputs:
     designs = engine.families.designs
     return SearchInputs(
-        engine.summary, designs, engine.site_variables, engine.is_irregular, get_records, engine.pool
+        engine.summary,
+        designs,
+        engine.site_variables,
+        engine.is_irregular,
+        get_records,
+        engine.pool,
+        engine.families.get_term_effects,
     )
 
 
@@ -54,7 +63,8 @@ def load_evidence(
     max_depth: int = MAX_GIVEN_COUNT,
 ) -> Evidence:
     """Variable i of the result is `variables[i]` of the dictionary, which `knowledge` spans."""
-    tester = Tester(inputs.summary, variables, [item.regressions for item in inputs.designs], rule, max_depth)
+    rounds = [item.regressions for item in inputs.designs]
+    tester = Tester(inputs.summary, variables, rounds, inputs.get_term_effects, rule, max_depth)
     selected = knowledge.select_variables(variables, tester.summary.dictionary)
     pinned = inputs.designs[0].orders if inputs.designs else None
     orders = resolve_orders(tester.summary, selected, variables, pinned, inputs.pool)
