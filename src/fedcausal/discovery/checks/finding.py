@@ -23,6 +23,7 @@ class UnresolvedReason(IntEnum):
     SPARSE = auto()
     LOST_SITES = auto()
     POLYNOMIALS = auto()
+    PRODUCT = auto()
 
 
 class Finding(NamedTuple, Generic[Key]):

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.checks.nonadditive import check_product_factors, check_squares
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
@@ -25,7 +26,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     if pair not in evidence.open_challenges or evidence.tests[pair].positions[0]:
         return None
     first, tests = evidence.tests[pair], []
-    limit = min(1 - evidence.orders.edge_shares[pair], parameters.MAX_REMAINING_SHARE)
+    # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
+    limit = min((1 - evidence.orders.edge_shares[pair]) ** 2, parameters.MAX_REMAINING_SHARE)
     notable_effect = compute_notable_effect(evidence.summary, *pair)
     if first.key.regression is not None and first.upper < parameters.SMALL_SHARE * notable_effect:
         # Even a cancellation would hide no notable edge.
@@ -36,7 +38,9 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         if test.key.pair != pair and test.key.given == first.key.given:
             # The same set cancels nothing. The reversed family has the better model.
             own_limit = 1.0
-        bound = abs(test.effect) + parameters.PRECISION_Z * test.error
+        bound = (
+            abs(test.effect) + parameters.PRECISION_Z * test.error + parameters.BIAS_SHARE * test.lack_of_fit
+        )
         if test.verdict == Verdict.INDEPENDENT and bound < own_limit * abs(first.effect):
             tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
@@ -172,4 +176,6 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_substitutes,
     check_derived_variables,
     check_selectors,
+    check_product_factors,
+    check_squares,
 )

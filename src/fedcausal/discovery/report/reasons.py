@@ -32,6 +32,7 @@ REASON_TEMPLATES = {
     UnresolvedReason.SPARSE: "too few records have {variable}, which could explain the dependence",
     UnresolvedReason.LOST_SITES: "no site holds the pair together with {variable}",
     UnresolvedReason.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
+    UnresolvedReason.PRODUCT: "a test finds no main effect, but the product with {variable} has an effect",
 }
 _UNTESTABLE_TEMPLATE = "the test given {given} is undefined or has too few records"
 

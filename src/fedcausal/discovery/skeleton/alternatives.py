@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.order.orders import Orders
-from fedcausal.discovery.skeleton.shared_products import SharedProducts
+from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.covariances import Floats
@@ -34,7 +34,7 @@ class Neighbourhoods(NamedTuple):
 
 
 def list_alternative_sets(
-    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders, products: SharedProducts
+    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders, omitted_terms: OmittedTerms
 ) -> list[frozenset[int]]:
     """Return the sets that could be the ancestors of the pair of `test`, and may separate it."""
     x, y, given, _ = test.key
@@ -60,10 +60,10 @@ def list_alternative_sets(
     # The pooled matrix cannot predict the path through a variable that shares a product with one end.
     biased = [
         given | {item}
-        for item in products.list_fellow_effects(x, y)
+        for item in omitted_terms.list_fellow_effects(x, y)
         if is_added[item]
         and item not in given
-        and products.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
+        and omitted_terms.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
     ]
     sets = [
         summary.add_selectors(item) - {x, y}

@@ -10,8 +10,8 @@ import numpy as np
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
+from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
-from fedcausal.discovery.skeleton.shared_products import SharedProducts
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -45,17 +45,12 @@ class Evidence:
         return (first, second) if (first, second) in self.tests else (second, first)
 
     @cached_property
-    def products(self) -> SharedProducts:
-        """From each child's family with the most variables, or the latest of those."""
-        regressions = self.tester.regressions
-        indices = {key.regression for key in self.parent_keys if key.regression is not None}
-        ranked = sorted(indices, key=lambda index: (len(regressions[index].members), index))
-        latest = {regressions[index].child: index for index in ranked}
-        effects = {child: self.tester.get_term_effects(index) for child, index in latest.items()}
-        return SharedProducts(self.summary, self.order, self.parents, effects)
+    def omitted_terms(self) -> OmittedTerms:
+        indices = [key.regression for key in self.parent_keys if key.regression is not None]
+        return OmittedTerms(self.tester, self.order, indices)
 
     def _run_moment_tests(self, keys: Sequence[TestKey]) -> list[Test]:
-        return list(map(self.products.widen_test, self.tester.run_tests(keys)))
+        return list(map(self.omitted_terms.widen_test, self.tester.run_tests(keys)))
 
     @cached_property
     def tests(self) -> Mapping[Pair, Test]:
@@ -101,7 +96,7 @@ class Evidence:
                 or test.verdict == Verdict.DEPENDENT
                 or (
                     test.verdict == Verdict.INCONCLUSIVE
-                    and (is_significant or self.products.predict_bias(x, y, test.key.given) > test.error)
+                    and (is_significant or self.omitted_terms.predict_bias(x, y, test.key.given) > test.error)
                 )
             )
         is_linked |= self.orders.edge_shares > parameters.MIN_LINK_SHARE
@@ -119,7 +114,7 @@ class Evidence:
             if test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
             and not self.knowledge.is_required[x, y]
             for given in list_alternative_sets(
-                self.summary, test, self.neighbourhoods, self.orders, self.products
+                self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
             )
         ]
         family_tests, challenges = defaultdict(list), defaultdict(list)

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, TestKey, choose_test
@@ -87,6 +88,7 @@ def select_parents(
     regression_indices: Mapping[int, int],
     parents: frozenset[int],
     declared: frozenset[int],
+    omitted_terms: OmittedTerms,
 ) -> tuple[frozenset[int], list[Test]]:
     """Select stepwise from `parents`. `regression_indices` has the regression that tests each variable."""
     summary, visited = tester.summary, set()
@@ -111,6 +113,7 @@ def select_parents(
             for test in tests
             if test.key.x in parents - summary.add_selectors(parents - {test.key.x} | declared)
             and test.verdict == Verdict.INDEPENDENT
+            and omitted_terms.partners.get(test.key.pair) not in parents
         ]
         moment_tests = tester.run_tests(
             list_moment_keys(summary, [test.key.x for test in dropped], child, parents)
@@ -118,7 +121,7 @@ def select_parents(
         dropped = [
             test
             for test, moment_test in zip(dropped, moment_tests, strict=True)
-            if _is_needless(moment_test, test)
+            if _is_needless(omitted_terms.widen_test(moment_test), test)
         ]
         if added:
             parents = summary.add_selectors(parents | {max(added, key=lambda test: test.net_z).key.x})
@@ -128,11 +131,10 @@ def select_parents(
 
 def _is_needless(moment_test: Test, family_test: Test) -> bool:
     """A doubtful parent becomes a candidate, whose test is more precise because its coefficient is 0."""
-    verdict = choose_test(moment_test, family_test).verdict
-    is_halved = (
-        2 * abs(family_test.effect) < abs(moment_test.effect) > parameters.DEPENDENT_Z * moment_test.error
-    )
-    return verdict == Verdict.INDEPENDENT or (verdict == Verdict.INCONCLUSIVE and is_halved)
+    is_biased = moment_test.verdict == Verdict.INCONCLUSIVE and moment_test.lack_of_fit > moment_test.error
+    if is_biased and 2 * abs(family_test.effect) < abs(moment_test.effect):
+        return True
+    return choose_test(moment_test, family_test).verdict == Verdict.INDEPENDENT
 
 
 def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:

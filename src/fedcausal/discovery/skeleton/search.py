@@ -9,6 +9,7 @@ import numpy as np
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import propose_parents, select_parents
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.tester import Tester
@@ -43,10 +44,17 @@ def _apply_round(evidence: Evidence, regressions: Mapping[int, Regression]) -> E
         elif all(positions[member] < positions[y] for member in regression.members):
             regression_indices[y] |= {x: index for x in tested if _has_parents(evidence, regression, x)}
     parents, parent_keys = dict(evidence.parents), list(evidence.parent_keys)
+    omitted_terms = OmittedTerms(
+        evidence.tester,
+        evidence.order,
+        [index for own in regression_indices.values() for index in own.values()],
+    )
     for y, own_indices in regression_indices.items():
         if own_indices:
             declared = _list_declared(evidence.knowledge, y)
-            parents[y], tests = select_parents(evidence.tester, y, own_indices, parents[y], declared)
+            parents[y], tests = select_parents(
+                evidence.tester, y, own_indices, parents[y], declared, omitted_terms
+            )
             parent_keys += [test.key for test in tests]
     return replace(evidence, parents=parents, parent_keys=parent_keys, challenge_keys=challenge_keys)
 

@@ -33,7 +33,7 @@ DAMPING_RATIO = 0.5
 # A variable with many levels, times the odds of a level that has no contrast of its own.
 MERGED_LEVEL_RATIO = 2.0
 # A continuous variable, times the share of its variance that lies in a clipped tail.
-CLIPPED_TAIL_RATIO = 0.15
+CLIPPED_TAIL_RATIO = 0.3
 # An optional conditioner, times the odds that it is missing. Selective missingness can exceed a ratio of 1.
 IMPUTATION_RATIO = 1.5
 

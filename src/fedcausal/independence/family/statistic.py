@@ -215,7 +215,10 @@ class FamilyFit:
                 compute_scores(self._residualize(pool, tested, indices), indices)[0] - scores
             )
         weights[adjusted, -1] -= steps
+        misfits += _measure_damping_bias(pool, adjusted, residuals, weights[:, -1])
         variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
+        # A term that the family lacks can follow a polynomial of `variable` more closely than its line.
+        misfits = np.maximum(misfits, misfits[0] * np.sqrt(variances / variances[0]))
         site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
         # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
         scale = self._correlation_scale * max(
@@ -411,6 +414,24 @@ def _estimate_remaining_steps(pool: _Pool, indices: list[int], differences: Floa
         pool.score_variances[indices] + pool.factors[indices] ** 2 * ((pool.factors * differences) ** 2).sum()
     )
     return np.where(scores**2 > _MIN_REMAINING_Z**2 * variances, scores / pool.diagonal[indices], 0.0)
+
+
+def _measure_damping_bias(pool: _Pool, indices: list[int], residuals: Floats, differences: Floats) -> Floats:
+    """Return what the terms at `indices` still add to each efficient score, beyond its standard error.
+
+    Many scores that are each within their noise can remain. An information entry's noise is in both factors.
+    """
+    rows, squares, diagonal = pool.information[indices], pool.factors**2, pool.diagonal[indices, None]
+    scores = (pool.scores[indices] + multiply(rows, differences))[:, None]
+    noise_products = np.outer(squares[indices], multiply(squares * differences, residuals))
+    biases = (multiply(rows, residuals) * scores - noise_products) / diagonal
+    score_variances = pool.score_variances[indices] + squares[indices] * multiply(squares, differences**2)
+    variances = np.outer(squares[indices] * score_variances, multiply(squares, residuals**2)) / diagonal**2
+    # A few terms have most of the noise.
+    is_used = variances <= 4 * np.median(variances, axis=0)
+    return np.asarray(
+        np.maximum(np.abs((biases * is_used).sum(axis=0)) - np.sqrt((variances * is_used).sum(axis=0)), 0)
+    )
 
 
 def _orthogonalize(pool: _Pool, tested: Sequence[int], residuals: Floats) -> tuple[list[int], Floats]:

@@ -39,7 +39,7 @@ def build_basis(
     level_shares: Floats,
     directions: Floats,
     learned: LearnedShapes | None,
-    is_irregular: bool,
+    is_irregular: bool = False,
 ) -> Basis:
     """`directions` has the loadings of the variable's pooled features on the slots of the moment answer."""
     name, level_count = variable.name, len(variable.levels)

@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 from fedcausal.independence.moment.covariances import Covariances, Indices
 from fedcausal.independence.moment.moments import MAX_TARGET_DEGREE
-from fedcausal.independence.moment.selection import measure_shifts
 from fedcausal.independence.moment.shapes import find_truncated_bases
 from fedcausal.independence.parameters import CREDIBLE_Z, MIN_IRREGULAR_RATIO, MIN_PROPOSED_EFFECT, NOTABLE_Z
 from fedcausal.protocol.dictionary import Dictionary
@@ -21,8 +20,6 @@ class PolynomialCells(NamedTuple):
     # Flat indices into the pool's shape.
     indices: Indices
     values: NDArray[np.float32]
-    # The variables whose records shift the mean of a feature.
-    selective_variables: Indices
 
 
 def _get_pool_shape(dictionary: Dictionary) -> tuple[int, int, int]:
@@ -55,20 +52,15 @@ def read_polynomial_cells(
     )
     first = read_cells(rows, slots[rows], np.flatnonzero(slots == 0))
     second = read_cells(squares, np.full_like(squares, MAX_BASIS_SIZE), squares)
-    is_selective = measure_shifts(covariances)[owners].any(axis=1)
-    return PolynomialCells(
-        np.append(first[0], second[0]), np.hstack([first[1], second[1]]), variables[is_selective]
-    )
+    return PolynomialCells(np.append(first[0], second[0]), np.hstack([first[1], second[1]]))
 
 
 class PolynomialPool:
     def __init__(self, dictionary: Dictionary) -> None:
         self._derived = [dictionary.get_index(item.name) for item in dictionary.derivations]
         self._sums, self._precisions = np.zeros((2, *_get_pool_shape(dictionary)))
-        self.is_selective = np.zeros(len(dictionary.names), np.bool_)
 
     def add_cells(self, cells: PolynomialCells) -> None:
-        self.is_selective[cells.selective_variables] = True
         self._sums.reshape(-1)[cells.indices] += cells.values[0]
         self._precisions.reshape(-1)[cells.indices] += cells.values[1]
 
@@ -90,15 +82,6 @@ class PolynomialPool:
         strongest = np.sort(z_scores * is_spread)[:, -2:]
         limit = NOTABLE_Z**2 + 3 * int(np.count_nonzero(counts)).bit_length()
         return np.asarray(is_spread & ((strongest**2).sum(axis=1, keepdims=True) > limit))
-
-    def compute_z_scores(self) -> NDArray[np.float32]:
-        """Return `Omissions.polynomial_z_scores`."""
-        z_scores = np.zeros((len(self._sums), len(self._sums), MAX_BASIS_SIZE), np.float32)
-        for slot in range(MAX_BASIS_SIZE):
-            z_scores[:, :, slot] = (
-                self._sums[:, slot] / np.sqrt(np.maximum(self._precisions[:, slot], 1e-30))
-            ).T
-        return z_scores
 
     def find_dependent_squares(self) -> NDArray[np.bool_]:
         """Return the pairs whose quadratics correlate, as those of a product and its factor do."""

@@ -49,6 +49,8 @@ class Summary:
     subgroup_shares: Floats
     # Shape (variable, variable): by how many deviations either's mean moves where the other is observed.
     mean_shifts: Floats
+    # Shape (variable, variable): their quadratics correlate.
+    has_dependent_squares: NDArray[np.bool_]
     # By stratum.
     row_counts: Floats
 
@@ -129,6 +131,7 @@ class Summary:
             self.pair_counts[:, cells[0], cells[1]],
             self.subgroup_shares[cells],
             self.mean_shifts[cells],
+            self.has_dependent_squares[cells],
             self.row_counts,
         )
 
@@ -257,6 +260,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         pair_counts,
         subgroup_shares,
         shift_sums / (pair_counts.sum(axis=0) + 1),
+        engine.has_dependent_squares,
         np.array([moments.record_count for moments in engine.moments]),
     )
 

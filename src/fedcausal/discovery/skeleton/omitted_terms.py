@@ -1,0 +1,112 @@
+"""The terms that families have measured and moment tests omit, and the bias that they leave in those tests.
+
+Such a term is a product of two conditioners, or a contrast of an irregular ordinal one. If it acts on both
+ends, or on one end and on another conditioner, it is a hidden common cause for a moment test.
+See journal/hard-cases.md.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.terms import Term
+from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.family.verdicts import Test, compute_notable_effect
+from fedcausal.independence.moment.bases import TESTED_DEGREE
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.numerics.linear_algebra import multiply, solve
+from fedcausal.protocol.tester import Verdict
+
+# Smaller correlations with a term are ignored.
+_MIN_LOADING = 0.02
+# The loadings are noisy, so conditioners are taken to leave at least this share of a term's variance.
+_MIN_RESIDUAL_SHARE = 0.1
+# A child of both factors whose family lacks a strong product may have this share of its largest effect.
+_UNMEASURED_SHARE = 0.3
+# The lack of fit, as a multiple of the predicted bias.
+_BIAS_RATIO = 1.5
+
+
+class OmittedTerms:
+    def __init__(self, tester: Tester, order: Sequence[int], regression_indices: Iterable[int]) -> None:
+        """Of the regressions at `regression_indices`, each child's latest with the most members counts."""
+        self._summary, regressions = tester.summary, tester.regressions
+        ranked = sorted(set(regression_indices), key=lambda index: (len(regressions[index].members), index))
+        latest = {regressions[index].child: index for index in ranked}
+        effects = {child: tester.get_term_effects(index) for child, index in sorted(latest.items())}
+        strongest = defaultdict[Term, float](float)
+        for term, value in (item for own in effects.values() for item in own.items()):
+            is_contrast = (
+                self._summary.bases[term[0].variable].is_irregular and term[0].position >= TESTED_DEGREE
+            )
+            if (len(term) == 2 or is_contrast) and abs(value) > _MIN_LOADING:
+                strongest[term] = max(strongest[term], abs(value))
+        # For each (factor, child) of a strong product: the other factor.
+        self.partners = {
+            (first.variable, child): second.variable
+            for child, own in effects.items()
+            for term, value in own.items()
+            if len(term) == 2 and abs(value) > parameters.MIN_STRONG_PRODUCT
+            for first, second in (term, term[::-1])
+        }
+        self._factors = [frozenset(feature.variable for feature in term) for term in strongest]
+        # Shape (term, variable): the correlation, directly and through the variable's parents.
+        self._loadings = np.zeros((len(strongest), len(order)))
+        for child in (item for item in order if item in effects):
+            own, loadings = effects[child], self._loadings[:, child]
+            for term, value in own.items():
+                if len(term) == 1 and term[0].position == 0:
+                    loadings += value * self._loadings[:, term[0].variable]
+            for row, (term, largest) in enumerate(strongest.items()):
+                if term in own:
+                    loadings[row] += own[term]
+                elif (
+                    largest > parameters.MIN_STRONG_PRODUCT
+                    and self._factors[row] <= regressions[latest[child]].members
+                ):
+                    loadings[row] += math.copysign(_UNMEASURED_SHARE * largest, loadings[row])
+        self._loadings *= np.abs(self._loadings) > _MIN_LOADING
+        self._own_rows = [np.flatnonzero(column).tolist() for column in self._loadings.T]
+
+    def list_fellow_effects(self, x: int, y: int) -> list[int]:
+        """Return the other variables that share a term with `x` or `y`."""
+        is_affected = self._loadings[self._own_rows[x] + self._own_rows[y]].any(axis=0)
+        return [variable for variable in np.flatnonzero(is_affected).tolist() if variable not in (x, y)]
+
+    def predict_bias(self, x: int, y: int, given: frozenset[int]) -> float:
+        """Return about how much the terms of members of `given` move the partial correlation."""
+        rows = [
+            row for row in sorted({*self._own_rows[x], *self._own_rows[y]}) if self._factors[row] <= given
+        ]
+        if not rows:
+            return 0.0
+        summary, variables = self._summary, sorted(given)
+        features, matrix = summary.correlations.starts[[x, y, *variables]], summary.get_matrix(y, x)
+        block, loadings = matrix[np.ix_(features, features)], self._loadings[np.ix_(rows, [x, y, *variables])]
+        cross: Floats = np.vstack([block[:2, 2:], loadings[:, 2:]])
+        explained = multiply(cross, solve(block[2:, 2:], cross.T))
+        residuals = (loadings[:, :2] - explained[2:, :2]) / np.sqrt(
+            (block.diagonal()[:2] - explained.diagonal()[:2]).clip(1e-3)
+        )
+        variances = np.maximum(1 - explained.diagonal()[2:], _MIN_RESIDUAL_SHARE)
+        return min(float(np.abs(residuals[:, 0] * residuals[:, 1] / variances).sum()), 1.0)
+
+    def widen_test(self, test: Test) -> Test:
+        """Add the predicted bias to a moment test, which loses a verdict that the bias could have caused."""
+        x, y, given, regression = test.key
+        if (
+            regression is not None
+            or test.verdict == Verdict.UNTESTABLE
+            or not (bias := self.predict_bias(x, y, given))
+        ):
+            return test
+        misfit = test.lack_of_fit + _BIAS_RATIO * bias
+        if test.verdict == Verdict.DEPENDENT:
+            is_decided = abs(test.effect) > misfit + _BIAS_RATIO * bias + parameters.DEPENDENT_Z * test.error
+        else:
+            small_effect = parameters.EXCUSED_SHARE * compute_notable_effect(self._summary, x, y)
+            is_decided = _BIAS_RATIO * bias < max(small_effect, parameters.INDEPENDENT_Z * test.error)
+        return test._replace(lack_of_fit=misfit, verdict=test.verdict if is_decided else Verdict.INCONCLUSIVE)
