@@ -51,6 +51,9 @@ class LearnedShapes(NamedTuple):
 
 def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
     """Return the principal components of the profiles beyond a cubic, or None if all are within the noise."""
+    # The count gate leaves a profile without rows.
+    if not (profiles := [profile for profile in profiles if profile.row_counts.any()]):
+        return None
     lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0)
     cosines = Shapes(float(lower), float(upper), np.eye(_FREQUENCY_COUNT))
     weighted_sums, precisions = np.zeros((_FREQUENCY_COUNT, 1)), np.full(1, 1e-12)
