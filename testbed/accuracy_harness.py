@@ -26,6 +26,9 @@ class Case:
     bounds: dict = field(default_factory=dict)
     derivations: tuple = ()
     subgroups: tuple = ()
+    # The `time` of each is a column too, but no variable. An outcome that is not boolean is a count.
+    follow_ups: tuple = ()
+    dates: tuple = ()
 
     def list_edges(self):
         return [tuple(word.split(">")) for word in self.edges.split()]
@@ -41,7 +44,16 @@ def build_study(case, row_counts, seed):
         tables[f"site{site_index:02}"] = MemoryTable(
             {name: _encode_column(variables[name], values) for name, values in columns.items()}
         )
-    return build_dictionary(variables.values(), case.derivations, case.subgroups), tables
+    times = {item.time for item in case.follow_ups}
+    dictionary = build_dictionary(
+        [item for item in variables.values() if item.name not in times],
+        case.derivations,
+        case.subgroups,
+        follow_ups=case.follow_ups,
+        counts=[item.name for item in case.follow_ups if not variables[item.name].is_discrete],
+        dates=case.dates,
+    )
+    return dictionary, tables
 
 
 def _declare_variable(case, name, values):

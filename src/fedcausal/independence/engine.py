@@ -143,7 +143,10 @@ class TestEngine:
         ]
         derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
         learned = {
-            variable: learn_shapes([item[variable] for item in profiles if variable in item])
+            variable: learn_shapes(
+                [item[variable] for item in profiles if variable in item],
+                dictionary.names[variable] in dictionary.dates,
+            )
             for variable in sorted(set().union(*profiles) - derived)
             if self.site_variables[:, variable].any()
         }

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence, Set
 from itertools import combinations, product
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedcausal.discovery.skeleton.start_values import estimate_coefficients
 from fedcausal.independence.family import parameters
@@ -21,6 +22,7 @@ from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.numerics.linear_algebra import multiply
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Family, Feature, Missing
+from fedcausal.queries.family.person_time import build_rate_family
 
 # The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
 _ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)
@@ -120,6 +122,10 @@ def build_family(
         weight=round(weight, 3),
         term_weights=tuple(weights.values()),
     )
+    if summary.has_follow_up(child) and (follow_up := summary.dictionary.get_follow_up(names[child])):
+        max_count = None if summary.is_binary(child) else summary.bases[child].max_outcome
+        rate = build_rate_family(follow_up, (), max_count)
+        query = replace(query, response=rate.response, link=rate.link, exposure=rate.exposure)
     terms = ((), *weights)
     mask_indices = {
         variable: terms.index((FeatureId(owner, MASK_POSITION),)) for variable, owner in masks.items()
@@ -156,7 +162,8 @@ def _choose_products(
     known_pairs: Mapping[frozenset[int], int],
     is_detailed: bool,
 ) -> dict[Term, float]:
-    """`strengths` has the variance that each member adds to the predictor. `known_pairs` come first, by priority.
+    """`strengths` has the variance that each member adds to the predictor.
+    `known_pairs` come first, by their priority.
 
     Effects of two causes can take over their strength, so a member counts with at least its own correlation.
     The product of two close correlates is nearly a sum of their squares.

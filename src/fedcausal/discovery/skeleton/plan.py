@@ -17,7 +17,11 @@ def plan_regressions(
     """Group `tests`, the best so far of each tested variable, into regressions that keep enough rows.
 
     A test needs the complete cases of only those members that lie on a notable path between its ends.
+    A regressor's raw events depend on the censoring, which only the family of a rate allows for.
     """
+    tests = {
+        x: test for x, test in tests.items() if summary.has_follow_up(child) or not summary.has_follow_up(x)
+    }
     needs = {x: _select_required(summary, child, members - {x}, x, test) for x, test in sorted(tests.items())}
 
     def has_power(x: int, required: frozenset[int]) -> bool:

@@ -124,31 +124,35 @@ def _plan_challenges(evidence: Evidence, y: int) -> dict[Regression, float]:
 
 
 def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
-    """Make a binary `x` the response if the curvature of its risk in the shared causes may explain its edge.
+    """Make the earlier variable of an edge the response, where only a response gets the right model.
 
-    A family is unbiased if the model of either end is right. Only a response has a logistic model.
+    A family is unbiased if the model of either end is right.
     """
     summary, values = evidence.summary, {}
-    starts, matrix, _ = summary.correlations
     for (x, y), test in evidence.tests.items():
-        given = test.key.given
-        is_reversible = (
-            summary.is_binary(x) and not summary.is_binary(y) and not {x, y} & summary.inputs.keys()
+        is_open = (
+            test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
+            and evidence.neighbourhoods.is_linked[x, y]
         )
-        if (
-            x in evidence.parents[y]
-            and is_reversible
-            and len(given) > 2
-            and not evidence.knowledge.is_required[x, y]
-        ):
-            partials = compute_covariances(matrix, starts[[x, y]].tolist(), summary.list_rows(sorted(given)))
-            shared = matrix[starts[x], starts[y]] - partials[0, 1]
-            # The squares of two linear predictors have twice the square of their covariance.
-            bias = shared * shared * abs(1 - 2 * summary.prevalences[x]) / summary.deviations[x]
-            if abs(test.effect) < bias:
-                reverse = test._replace(key=TestKey(y, x, given), positions=(0, 0))
-                values |= dict.fromkeys(plan_regressions(summary, x, given | {y}, {y: reverse}), 1.0)
+        if is_open and not evidence.knowledge.is_required[x, y] and _needs_reversal(summary, test):
+            reverse = test._replace(key=TestKey(y, x, test.key.given), positions=(0, 0))
+            values |= dict.fromkeys(plan_regressions(summary, x, test.key.given | {y}, {y: reverse}), 1.0)
     return values
+
+
+def _needs_reversal(summary: Summary, test: Test) -> bool:
+    """`x` has person-time, or the curvature of its risk in the shared causes could explain the effect."""
+    (x, y, given, _), (starts, matrix, _) = test.key, summary.correlations
+    if {x, y} & summary.inputs.keys() or summary.has_follow_up(y):
+        return False
+    if summary.has_follow_up(x):
+        return True
+    if not summary.is_binary(x) or summary.is_binary(y) or len(given) < 3:
+        return False
+    partials = compute_covariances(matrix, starts[[x, y]].tolist(), summary.list_rows(sorted(given)))
+    shared = matrix[starts[x], starts[y]] - partials[0, 1]
+    # The squares of two linear predictors have twice the square of their covariance.
+    return bool(abs(test.effect) < shared**2 * abs(1 - 2 * summary.prevalences[x]) / summary.deviations[x])
 
 
 def _rate_challenge(test: Test) -> float:

@@ -50,7 +50,18 @@ def _convert_correlations(summary: Summary, response: FeatureId, members: frozen
     coefficients: Coefficients = defaultdict(float)
     risk, deviation = summary.prevalences[child], summary.deviations[child]
     for feature, slope, correlation in zip(features, slopes, correlations * factors, strict=True):
-        if not summary.is_binary(child):
+        if summary.has_follow_up(child) and not summary.is_binary(child):
+            # A count is taken to vary like a geometric one.
+            variation = np.sqrt(1 + 1 / summary.bases[child].outcome_mean)
+            if feature.position < summary.bases[feature.variable].main_count:
+                unit = summary.deviations[feature.variable]
+                ratio = np.clip(1 + slope * variation / unit, 1 / 3, 3)
+                value = (
+                    unit * compute_log(ratio) if summary.is_binary(feature.variable) else slope * variation
+                )
+                coefficients[feature,] = value = float(np.clip(value, -1, 1))
+                coefficients[()] -= value * np.clip(correlation * variation, -1, 1) / 2
+        elif not summary.is_binary(child):
             coefficients[feature,] = slope
         elif summary.is_binary(feature.variable):
             share, unit = summary.prevalences[feature.variable], summary.deviations[feature.variable]
@@ -107,10 +118,10 @@ def _update_coefficients(summary: Summary, fit: FamilyFit, members: frozenset[in
         if flag or not index or (len(family.terms[index]) == 1 and family.terms[index][0].position == 0)
     ]
     steps, _ = fit.fit_coefficients(indices) or result
-    if family.is_logistic:
+    if not family.is_linear:
         # The step of a level is its relative change in risk, which overshoots the log odds ratio of a
         # rare event.
-        skew = 1 - 2 * summary.prevalences[family.response.variable] + 1e-6
+        skew = fit.variance_slope + 1e-6
 
         def damp_step(step: float) -> float:
             return float(compute_log(max(1 + skew * step, 0.2)) / skew)

@@ -1,5 +1,6 @@
 """The family test: a pure function of a family, its stored answers, a variable and a conditioning set."""
 
+import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import combinations
@@ -72,11 +73,19 @@ def _is_usable(answer: FamilySums | None) -> bool:
     return answer is not None and answer.information[0, 0] > 5 * answer.information_factors[0] ** 2
 
 
+def _estimate_overdispersion(answers: Sequence[FamilySums], fitted_total: float) -> float:
+    """Return the variance of a count's residuals over that of the Poisson model, plus its standard error."""
+    noise = compute_norm([item.residual_square_deviation for item in answers])
+    return float(max((math.fsum(item.residual_square_sum for item in answers) + noise) / fitted_total, 1.0))
+
+
 class FamilyFit:
     """The answers of all sites to one family. Arrays have one row for each site with an answer."""
 
     def __init__(self, summary: Summary, family: IndexedFamily, answers: Sequence[FamilySums | None]) -> None:
-        self.family, self._summary, size = family, summary, len(family.terms)
+        self.family, self._summary, size, child = family, summary, len(family.terms), family.response.variable
+        # With a link: the derivative of the logarithm of a row's information by its predictor.
+        self.variance_slope = 1 - 2 * summary.prevalences[child] if family.query.link == "logit" else 1.0
         used = [item for item in answers if item and _is_usable(item)]
         self._strata = np.array([index for index, item in enumerate(answers) if _is_usable(item)], np.int64)
         self._record_counts = np.array([item.record_count for item in used])
@@ -94,14 +103,18 @@ class FamilyFit:
         self._score_noises = np.array([item.score_deviations for item in used])
         self._factors = np.array([item.information_factors for item in used])
         totals, sums, sum_noises = self._information[:, 0, 0], self._scores[:, 0], self._score_noises[:, 0]
-        if family.is_logistic:
+        if not family.is_linear:
             # With more events than the intercept predicts, the rows have proportionally more information.
             steps = sums * totals / (totals**2 + 10 * (totals + sum_noises**2))
-            ratios = (1 + (1 - 2 * summary.prevalences[family.response.variable]) * steps).clip(0.3, 3)
+            ratios = (1 + self.variance_slope * steps).clip(0.3, 3)
             self._information *= ratios[:, None, None]
             self._factors *= np.sqrt(ratios)[:, None]
             self._dispersions = np.ones(len(used))
-            row_count = max(sum(item.record_count for item in used), 4 * totals.sum())
+            row_count = max(
+                sum(item.record_count for item in used), 4 * totals.sum() * summary.is_binary(child)
+            )
+            if not summary.is_binary(child):
+                self._dispersions *= _estimate_overdispersion(used, float((ratios * totals).sum()))
         else:
             square_sums = np.array([item.residual_square_sum for item in used]) - sums**2 / totals
             noises, row_count = np.array([item.residual_square_deviation for item in used]), totals.sum()
@@ -165,8 +178,8 @@ class FamilyFit:
         if (result := self.fit_coefficients(list(range(len(self.family.terms))))) is None:
             return {}
         coefficients, scale = self.family.coefficients + result[0], 1.0
-        if self.family.is_logistic:
-            scale = self._correlation_scale / self._summary.deviations[self.family.response.variable]
+        if not self.family.is_linear:
+            scale = math.sqrt(self._correlation_scale)
         return {
             term: float(value * scale * (abs(value) > parameters.PARENT_Z * error))
             for term, value, error in zip(self.family.terms, coefficients, result[1], strict=True)

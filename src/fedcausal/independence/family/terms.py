@@ -46,8 +46,8 @@ class IndexedFamily:
     bases: Mapping[int, Basis]
 
     @property
-    def is_logistic(self) -> bool:
-        return self.query.link == "logit"
+    def is_linear(self) -> bool:
+        return self.query.link == "identity"
 
     @cached_property
     def coefficients(self) -> Floats:

@@ -1,5 +1,7 @@
 """The features through which a variable enters a family."""
 
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -9,6 +11,8 @@ from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.numerics.linear_algebra import complete_basis, multiply, orthonormalize_rows
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels
+from fedcausal.queries.follow_up import get_max_outcome
+from fedcausal.queries.marginal.answer import Marginal
 
 # A test of an ordered variable examines its polynomials up to this degree.
 TESTED_DEGREE = 3
@@ -32,6 +36,9 @@ class Basis(NamedTuple):
     omitted_share: float = 0.0
     # The variable is ordinal, and its high degrees matter as much as its low ones.
     is_irregular: bool = False
+    # For an event or a count with person-time: its mean, and the value at which a family clips it.
+    outcome_mean: float = 0.0
+    max_outcome: float = 0.0
 
 
 def build_basis(
@@ -64,6 +71,15 @@ def build_basis(
         main_count, tested_count = 1, min(len(rows), TESTED_DEGREE)
     features = tuple(Levels(name, tuple(row)) for row in rows.round(6).tolist())
     return Basis(features, main_count, tested_count, len(rows) < level_count - 1, is_irregular=is_irregular)
+
+
+def add_outcome_scale(basis: Basis, marginals: Sequence[Marginal]) -> Basis:
+    """`marginals` has the variable's marginal from each stratum. Only person-time changes `basis`."""
+    if not (timed := [item for item in marginals if item.time_mean]):
+        return basis
+    total = math.fsum(item.observed_count * item.outcome_mean for item in timed)
+    mean = total / sum(item.observed_count for item in timed)
+    return basis._replace(outcome_mean=max(mean, 1e-6), max_outcome=max(map(get_max_outcome, timed)))
 
 
 def _orthonormalize(rows: Floats, level_shares: Floats) -> Floats:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
-from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, build_basis
+from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, add_outcome_scale, build_basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.moments import ABSENT, Moments
@@ -166,6 +166,9 @@ class Summary:
             return Levels(self.dictionary.names[response.variable])
         return self.bases[response.variable].features[response.position]
 
+    def has_follow_up(self, variable: int) -> bool:
+        return self.bases[variable].max_outcome > 0
+
     def is_binary(self, variable: int) -> bool:
         return len(self.dictionary.variables[variable].levels) == 2
 
@@ -212,7 +215,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         np.zeros((size, size)),
         [np.ones(len(item.levels)) for item in dictionary.variables],
     )
-    shift_sums = np.zeros((size, size))
+    shift_sums, marginals = np.zeros((size, size)), [list[Marginal]() for _ in range(size)]
     for index, moments in enumerate(engine.moments):
         held = np.flatnonzero(moments.positions != ABSENT)
         cells = np.ix_(moments.positions[held], moments.positions[held])
@@ -222,6 +225,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         shift_sums[np.ix_(held, held)] += counts * moments.pair_shifts[cells]
         for variable, marginal in read_marginals(engine, index).items():
             level_counts[variable] += marginal.level_counts
+            marginals[variable].append(marginal)
     subgroup_shares = (applicable_counts + 1) / (pair_counts.sum(axis=0) + 1)
 
     pool = _DirectionPool(engine.moments, np.arange(len(engine.moments)), engine.slot_counts)
@@ -242,18 +246,19 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
     level_shares = [counts / counts.sum() for counts in level_counts]
     omitted_shares = pool_omitted_shares(dictionary, engine.strata, engine.moments, engine.marginal_answers)
     prevalences = np.array([shares[1] if len(shares) == 2 else np.nan for shares in level_shares])
+    bases = [
+        build_basis(
+            item,
+            level_shares[index],
+            pool.directions[index],
+            learned.get(index),
+            item.name in engine.irregular_names,
+        )._replace(omitted_share=float(omitted_shares[index]))
+        for index, item in enumerate(dictionary.variables)
+    ]
     return Summary(
         dictionary,
-        [
-            build_basis(
-                item,
-                level_shares[index],
-                pool.directions[index],
-                learned.get(index),
-                item.name in engine.irregular_names,
-            )._replace(omitted_share=float(omitted_shares[index]))
-            for index, item in enumerate(dictionary.variables)
-        ],
+        list(map(add_outcome_scale, bases, marginals)),
         correlations._replace(matrix=repair_matrix(correlations.matrix, correlations.errors)),
         order_correlations._replace(matrix=order_matrix + MIN_RESIDUAL_VARIANCE * np.eye(len(order_matrix))),
         prevalences,
