@@ -15,12 +15,15 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import starmap
 
 import numpy as np
+from fedcausal.coordinator.searches.costs import select_unaffordable_queries
+from fedcausal.discovery.availability import Availability
+from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort
+from fedcausal.site.publication.release_plan import plan_releases
+from fedcausal.site.publication.release_schedule import DAY
 
 from benchmarks.answer_cache import search_tables
 from benchmarks.scoring import get_marks
 from fedcausal.api.site_messages import Charge
-from fedcausal.coordinator.searches.costs import select_unaffordable_queries
-from fedcausal.discovery.availability import Availability
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.ingest.table import ConcatenatedTable, MemoryTable, load_table
@@ -38,11 +41,8 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.new_edge import add_new_edge
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.truth import build_truth
-from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort
 from fedcausal.site.lifecycle.state import Approval, CohortEntry, Snapshot
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
-from fedcausal.site.publication.release_plan import plan_releases
-from fedcausal.site.publication.release_schedule import DAY
 
 
 def draw_addition_sizes(model, night_count, growth):

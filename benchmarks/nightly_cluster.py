@@ -22,6 +22,8 @@ from multiprocessing.managers import BaseManager
 from pathlib import Path
 from unittest import mock
 
+from fedcausal.site.publication.release_schedule import DAY
+
 from benchmarks.continual_release import draw_addition_sizes, draw_additions
 from fedcausal.client import Client, SearchFailedError
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
@@ -32,7 +34,6 @@ from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, get_default_approval
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
-from fedcausal.site.publication.release_schedule import DAY
 from fedcausal.site.service.startup import serve_site
 
 

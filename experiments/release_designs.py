@@ -14,11 +14,12 @@ import math
 from dataclasses import replace
 from functools import partial
 
+from fedcausal.site.publication.release_plan import combine_cohorts, plan_releases
+from fedcausal.site.publication.release_schedule import Policy, get_min_record_count, get_pool_plan
+
 from benchmarks.continual_release import compare_designs
 from fedcausal.protocol.queries import RHO_SHARES, CountQuery
 from fedcausal.protocol.roster import WaitingRecords
-from fedcausal.site.publication.release_plan import combine_cohorts, plan_releases
-from fedcausal.site.publication.release_schedule import Policy, get_min_record_count, get_pool_plan
 
 TREE_POLICY = Policy(interval=7, release_count=4)
 

@@ -5,17 +5,17 @@ from itertools import pairwise
 
 import pandas as pd
 import pytest
+from fedcausal.simulation.added_cohorts import PooledCohorts
+from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, describe_addition
+from fedcausal.site.publication.release_plan import combine_cohorts
 
 from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
-from fedcausal.simulation.added_cohorts import PooledCohorts
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import derive_site_secret, open_study
-from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, describe_addition
-from fedcausal.site.publication.release_plan import combine_cohorts
 from testbed.coordinator_cluster import wait_until
 from testbed.scripted_site import DICTIONARY, create_table
 from tests.support.commands import run_command

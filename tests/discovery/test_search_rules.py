@@ -4,16 +4,16 @@ from dataclasses import dataclass
 
 import numpy as np
 import pytest
-
-from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.withdrawals import withdraw_claims
-from fedcausal.discovery.driver import Driver
-from fedcausal.discovery.engine import define_problem
-from fedcausal.discovery.orientation.facts import decide_triples
 from fedcausal.discovery.row_level.allowance import Allowance
 from fedcausal.discovery.row_level.outcomes import RowLevelKey, apply_row_level_tests, pack_sets
 from fedcausal.discovery.row_level.refinement import refine_draft
 from fedcausal.discovery.run import draft_graph, finish_graph, search_orders
+
+from fedcausal.discovery.checks.finding import UnresolvedReason
+from fedcausal.discovery.driver import Driver
+from fedcausal.discovery.engine import define_problem
+from fedcausal.discovery.orientation.facts import decide_triples
 from fedcausal.discovery.skeleton.state import create_outcomes
 from fedcausal.independence.records import RECORD_DTYPE
 from fedcausal.independence.verdicts import VerdictRule

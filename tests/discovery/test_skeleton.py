@@ -2,12 +2,12 @@
 
 import numpy as np
 import pytest
+from fedcausal.discovery.row_level.outcomes import RowLevelKey, apply_row_level_tests, pack_sets
 
 from fedcausal.discovery.driver import Driver
 from fedcausal.discovery.engine import define_problem
 from fedcausal.discovery.order.search import Proposal
 from fedcausal.discovery.orientation.facts import decide_triples
-from fedcausal.discovery.row_level.outcomes import RowLevelKey, apply_row_level_tests, pack_sets
 from fedcausal.discovery.skeleton.state import Skeleton, create_outcomes
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.settings import SearchSettings

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
-
 from fedcausal.discovery.row_level.allowance import Allowance
 from fedcausal.discovery.row_level.tables import TablePlanner
+
 from fedcausal.discovery.skeleton.state import create_outcomes
 from fedcausal.protocol.dictionary import Dictionary
 from testbed.search.gaussian import create_gaussian_tester

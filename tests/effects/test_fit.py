@@ -6,11 +6,11 @@ from functools import cache
 
 import numpy as np
 import pytest
-
 from experiments.fitted_effects.fit import FitRefusedError, FitSettings, fit_effect
 from experiments.fitted_effects.newton_step import compute_site_steps, pool_estimates
 from experiments.fitted_effects.sites import FitSite
 from experiments.fitted_effects.studies import Case, build_family, fit_exact_meta_analysis, generate_study
+
 from fedcausal.effects.meta_analysis import Estimates, combine_sites
 from fedcausal.protocol.epochs import Price
 from fedcausal.queries.family.allocation import Tuning

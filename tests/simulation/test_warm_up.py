@@ -1,6 +1,7 @@
+from fedcausal.discovery.skeleton.candidates import propose_separators
+
 from fedcausal.discovery.order.search import _search_order
 from fedcausal.discovery.orientation.fixpoint import _apply_rules
-from fedcausal.discovery.skeleton.candidates import propose_separators
 from fedcausal.export.layout.kernels import run_auction
 from fedcausal.independence.description import _describe_sites
 from fedcausal.simulation.warm_up import TASKS

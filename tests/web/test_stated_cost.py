@@ -3,10 +3,10 @@
 import re
 from itertools import count
 
+from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
 from playwright.sync_api import expect
 
 from fedcausal.api.endpoints import Quota, SiteCost
-from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
 from tests.support.app_session import start_app
 
 

@@ -1,4 +1,5 @@
 from experiments.family_method.measure_marks import search_with_families
+
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.reference import PooledSites
 from testbed.accuracy_harness import Case, build_study

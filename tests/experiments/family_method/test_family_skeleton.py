@@ -4,10 +4,10 @@ import pickle
 
 import numpy as np
 import pytest
-
-from experiments.family_method import checks
 from experiments.family_method.graph import build_document
 from experiments.family_method.run import search_sites
+
+from experiments.family_method import checks
 from fedcausal.discovery.skeleton.statuses import decide_skeleton
 from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.protocol.graph_document import encode_graph
