@@ -8,6 +8,7 @@ from fedcausal.client import Client
 from fedcausal.coordinator.operations import rotate_token
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
+from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.transport.connection import Connection, read_credential
@@ -66,6 +67,9 @@ def test_spending_survives_a_new_cluster_a_lost_disk_and_a_new_secret(tmp_path):
         site = create_site(
             stack, tmp_path / "new", read_credential(tmp_path / "invitation.json"), b"n" * 32
         ).start()
+        # The earlier secret's export has used this year's price, and most of this epoch's floor.
+        wait_until(lambda: not get_cohort_ids(cluster) and site.directory.read_config().table)
+        replace_export(site.path)
         wait_until(lambda: get_cohort_ids(cluster) not in ([], previous_cohorts))
         assert first_rho + 0.07 < run_search(cluster) == site.get_spending().rho
 

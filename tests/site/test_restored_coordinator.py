@@ -13,6 +13,7 @@ from fedcausal.coordinator.storage.backup import restore_backup, write_backup
 from fedcausal.privacy.ledger import LedgerError
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.lifecycle.spending_confirmation import confirm_spending
@@ -85,6 +86,8 @@ def test_running_site_resends_its_ledger_unasked_also_under_a_new_secret(deploym
     first_rho, cohorts = deployment.run_search(), deployment.get_site_status().cohorts
     deployment.site.stop()
     site = deployment.start_site(deployment.rotate_token(), b"n" * 32)
+    wait_until(lambda: site.directory.read_config().table)
+    replace_export(site.path)
     deployment.wait_for_new_cohorts(cohorts)
     total_rho = deployment.run_search()
     assert total_rho > first_rho > 0
