@@ -43,6 +43,10 @@ def test_delays_of_a_search_of_100_000_records_are_a_small_part_of_its_passes():
     assert np.mean(delays) < 0.01 and 0 <= min(delays) <= max(delays) < 0.03
 
 
+def test_compilation_in_a_pass_of_few_records_does_not_multiply_its_delay():
+    assert draw_delay(60.0, 400, COUNT_DEVIATION, 1, random.Random(0)) < 4
+
+
 def test_each_pass_is_delayed_by_its_noisy_count_before_its_charge(network, coordinator, monkeypatch):
     events = []
 

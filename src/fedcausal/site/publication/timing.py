@@ -16,6 +16,8 @@ from fedcausal.site.publication.authorization import RefusalError
 _DEVIATION_RATIO = 4
 # In deviations of the delay, which is clipped at 0.
 _MEAN_DELAY = 3
+# The largest valid query has 4 million sums. A pass that took longer than this for each record was compiling.
+_MAX_RECORD_DURATION = 0.004
 # Progress is reported for this many seconds after the last activity, so polls do not count a pass's blocks.
 _PROGRESS_DURATION = 2.0
 
@@ -30,7 +32,8 @@ def draw_delay(
     generator: random.Random = _SYSTEM_RANDOM,
 ) -> float:
     """Return the seconds to wait after a pass of `duration` seconds. A cohort's first pass has number 1."""
-    deviation = _DEVIATION_RATIO * pass_number * count_deviation * duration / noisy_record_count
+    record_duration = min(duration / noisy_record_count, _MAX_RECORD_DURATION)
+    deviation = _DEVIATION_RATIO * pass_number * count_deviation * record_duration
     return max(generator.gauss(_MEAN_DELAY, 1), 0.0) * deviation
 
 
