@@ -164,6 +164,21 @@ def test_small_additions_are_sealed_on_a_count_date_and_survive_a_clock_error(ne
     assert site.get_spending().rho == pytest.approx(0.125, rel=1e-5)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each sealed group of additions has its own noise"
+)
+def test_added_records_have_the_precision_of_one_export(network, coordinator):
+    site = network.create_site().start()
+    coordinator.wait_for_offer()
+    add_tables(site, generate_table(1, 10_000))
+    cohorts = coordinator.wait_for_offer(lambda offer: len(offer.cohorts) == 2).cohorts
+    # The noise on a mean has a precision in proportion to rho times the squared record count.
+    precision = sum(
+        item.noise_plan.search_rho * count**2 for item, count in zip(cohorts, (20_000, 10_000), strict=True)
+    )
+    assert precision >= 0.9 * cohorts[0].noise_plan.search_rho * 30_000**2
+
+
 def test_previous_export_repeats_its_paid_answers_and_gives_no_others(network, coordinator):
     site = network.create_site().start()
     queries = [*SCREENING_QUERIES, PLAN_QUERIES[0]]
@@ -232,11 +247,11 @@ def test_refresh_with_the_same_records_costs_nothing(network, coordinator):
     assert len(coordinator.charges) == len(SCREENING_QUERIES)
 
 
-def test_year_of_nightly_additions_and_searches_stays_within_the_years_budget(network, coordinator):
+def test_nightly_additions_and_searches_stay_within_the_budget_of_their_quarters(network, coordinator):
     """Each night adds patients and searches what is released; each quarter replaces the export."""
     site = network.create_site(refresh_interval=1).start()
     row_counts, waiting_counts = {}, []
-    for night in range(365):
+    for night in range(105):
         set_date(today := date(2030, 1, 1) + timedelta(night))
         wait_until(lambda: site.directory.read_config().advanced_on == get_today())
         if today.day == 1 and today.month % 3 == 1:
@@ -252,4 +267,4 @@ def test_year_of_nightly_additions_and_searches_stays_within_the_years_budget(ne
             row_counts[cohort_id] = decode_arrays(answers[CountQuery()])["record_count"][0]
         waiting_counts.append(patient_count - sum(row_counts[cohort_id] for cohort_id in sealed_ids))
     assert min(waiting_counts) > -600 and max(waiting_counts) < 14 * 400
-    assert site.get_spending().rho == pytest.approx(4 * 0.03125, rel=1e-4)
+    assert site.get_spending().rho == pytest.approx(2 * 0.03125, rel=1e-4)

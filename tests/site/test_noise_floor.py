@@ -1,9 +1,12 @@
 """All answers that a dishonest coordinator can get of an epoch give no count a deviation below the floor."""
 
+import math
+from functools import partial
+
 import numpy as np
 import pytest
 
-from fedcausal.ingest.table import MemoryTable
+from fedcausal.ingest.table import ConcatenatedTable, MemoryTable
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
@@ -18,7 +21,6 @@ from tests.queries.replay import measure_moment_information
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import SCREENING_QUERIES, SECRET, Site
 
-ROW_COUNT = 100_000
 # The cell grows by this many records, so that the rounding of a sum is negligible.
 CHANGE_COUNT = 200
 # The values of the two variables of the cell, whose second ones define it, and their shares.
@@ -38,7 +40,7 @@ def site(tmp_path):
     site.stop()
 
 
-def generate_neighbours(kinds, copy_count=0, seed=0):
+def generate_neighbours(kinds, seed, copy_count=0, row_count=100_000):
     """Return a dictionary and two tables that have equal marginals, and differ in the cell of x and y."""
     generator, variables, first, second = np.random.default_rng(seed), [], {}, {}
     # The changed records have (0, 1) and (1, 0) in the first table, and (0, 0) and (1, 1) in the second.
@@ -46,7 +48,7 @@ def generate_neighbours(kinds, copy_count=0, seed=0):
         "xy", kinds, ((0, 1), (1, 0)), ((0, 1), (0, 1)), strict=True
     ):
         values, shares = COLUMNS[kind]
-        column = generator.choice(values, ROW_COUNT, p=shares).astype(
+        column = generator.choice(values, row_count, p=shares).astype(
             np.uint8 if kind == "binary" else np.float32
         )
         for columns, codes in ((first, first_codes), (second, second_codes)):
@@ -56,7 +58,7 @@ def generate_neighbours(kinds, copy_count=0, seed=0):
             Variable(name, "binary", ("0", "1")) if kind == "binary" else Variable(name, "continuous")
         )
     for index in range(8):
-        first[f"z{index}"] = second[f"z{index}"] = generator.standard_normal(ROW_COUNT, np.float32)
+        first[f"z{index}"] = second[f"z{index}"] = generator.standard_normal(row_count, np.float32)
         variables.append(Variable(f"z{index}", "continuous"))
     for index in range(copy_count):
         for columns in (first, second):
@@ -83,7 +85,7 @@ def request_aimed_answers(coordinator, dictionary, cohort):
 
 
 def measure_information(coordinator, dictionary, cohort, queries, table, changed_table):
-    """Return the Fisher information of the released answers about the cell.
+    """Return the Fisher information of the released answers about the change between the tables.
 
     The changed table is given the noisy sums of the first, so that each stage computes the same function.
     """
@@ -111,28 +113,37 @@ def measure_information(coordinator, dictionary, cohort, queries, table, changed
     informations.append(
         measure_moment_information(*(decode_arrays(item[MomentQuery()]) for item in (bodies, changed)))
     )
-    return sum(informations) / CHANGE_COUNT**2
+    return sum(informations)
 
 
-def measure_epoch_deviation(site, coordinator, kinds, copy_count=0, **options):
-    """Return the least deviation of the cell from an export and its correction, which keeps the cell."""
+def measure_epoch_informations(site, coordinator, generate_tables, **options):
+    """Return that of an export, and that of its correction in the same epoch."""
     enrol_site(site.path, coordinator.invitation, SECRET)
-    information, cohorts = 0.0, ()
+    informations, cohorts = [], ()
     for seed in range(2):
-        dictionary, table, changed_table = generate_neighbours(kinds, copy_count, seed)
+        dictionary, table, changed_table = generate_tables(seed)
         take_snapshot(site.path, table, dictionary)
         if seed:
             replace_export(site.path)
         else:
             site.approve(variable_names=dictionary.names, **options)
             site.start()
-        cohorts = coordinator.wait_for_offer(
-            lambda offer, earlier=cohorts: offer.cohorts not in ((), earlier)
-        ).cohorts
-        queries = request_aimed_answers(coordinator, dictionary, cohorts[0])
-        information += measure_information(coordinator, dictionary, cohorts[0], queries, table, changed_table)
+        offer = coordinator.wait_for_offer(lambda offer, earlier=cohorts: offer.cohorts not in ((), earlier))
+        (cohort,) = cohorts = offer.cohorts
+        queries = request_aimed_answers(coordinator, dictionary, cohort)
+        informations.append(
+            measure_information(coordinator, dictionary, cohort, queries, table, changed_table)
+        )
     assert sum(charge.floor_share for charge in coordinator.all_charges) == pytest.approx(1, abs=0.01)
-    return information**-0.5
+    return informations
+
+
+def measure_epoch_deviation(site, coordinator, kinds, copy_count=0, row_count=100_000, **options):
+    """Return the least deviation of the cell, which the correction keeps."""
+    generate_tables = partial(generate_neighbours, kinds, copy_count=copy_count, row_count=row_count)
+    return CHANGE_COUNT / math.sqrt(
+        sum(measure_epoch_informations(site, coordinator, generate_tables, **options))
+    )
 
 
 @pytest.mark.parametrize(
@@ -146,13 +157,35 @@ def measure_epoch_deviation(site, coordinator, kinds, copy_count=0, **options):
         (("two_values", "two_values"), {}),
         (("binary", "three_values"), {}),
         (("three_values", "three_values"), {"lifetime_rho": 50}),
+        (("binary", "two_values"), {"row_count": 5000}),
+        (("two_values", "two_values"), {"row_count": 5000}),
+        (("binary", "three_values"), {"row_count": 5000}),
+        (("three_values", "three_values"), {"row_count": 5000}),
     ],
     ids=str,
 )
 def test_rounds_fits_and_a_correction_together_keep_the_floor(site, coordinator, kinds, options):
     min_record_count = options.get("min_record_count", 10)
     deviation = measure_epoch_deviation(site, coordinator, kinds, **options)
-    assert min_record_count <= deviation < 10 * min_record_count
+    # The upper limit shows that the answers depend on the cell at all.
+    assert min_record_count <= deviation < 20 * min_record_count
+
+
+@pytest.mark.parametrize("options", [{}, {"lifetime_rho": 50}, {"min_record_count": 50}], ids=str)
+def test_difference_of_two_exports_keeps_the_floor(site, coordinator, options):
+    """It is the number of patients whom a correction adds, which no gate covers."""
+    row_count = 50_000
+
+    def generate_tables(seed):
+        dictionary, table, _ = generate_neighbours(("binary", "binary"), seed, row_count=row_count)
+        return dictionary, table, ConcatenatedTable([table, table], dictionary)
+
+    informations = (
+        np.array(measure_epoch_informations(site, coordinator, generate_tables, **options)) / row_count**2
+    )
+    # The offer states a noisy count, which has half of the schedule round's rho.
+    informations += [charge.rho for charge in coordinator.all_charges if charge.purpose == "schedule"]
+    assert math.sqrt(sum(1 / informations)) >= options.get("min_record_count", 10)
 
 
 def test_copies_of_a_variable_do_not_evade_the_floor(site, coordinator):

@@ -89,6 +89,14 @@ def test_query_cannot_choose_a_price_that_is_not_charged(network, coordinator, r
     assert not coordinator.charges
 
 
+def test_fit_cannot_have_the_size_of_a_round(network, coordinator):
+    """A cohort can answer a thousand fits, and stores each answer."""
+    network.create_site().start()
+    family = Family(Levels("event"), tuple((Curve("age", (1.0, index)),) for index in range(64)))
+    refusal = coordinator.request_answers([build_family_query([family] * 50, "fit", FIT_PRICE)])
+    assert refusal.reason == "invalid_query" and "sums" in refusal.detail
+
+
 def test_unapproved_variable_is_never_read(network, coordinator, monkeypatch):
     approved_names, read_names = tuple(name for name in DICTIONARY.names if name != "bmi"), set()
     network.create_site(variable_names=approved_names).start()
@@ -115,8 +123,14 @@ def test_unapproved_variable_is_never_read(network, coordinator, monkeypatch):
         [{"type": "rows"}],
         [{"type": "count", "rho": 1000}],
         [{"type": "row_level", "x": "age", "y": "bmi"}],
-        [{"type": "family", "families": 3}],
-        [build_event_query("families", regressor="a" * 1_000_000)],
+        [{"type": "family", "features": 3}],
+        [
+            {
+                "type": "family",
+                "features": [{"type": "curve", "variable": "a" * 1_000_000}],
+                "packed_families": [],
+            }
+        ],
         [{"type": "count"}] * (messages.MAX_BATCH_QUERY_COUNT + 1),
     ],
     ids=["unknown_type", "own_rho", "earlier_type", "wrong_field_type", "long_name", "oversized_batch"],

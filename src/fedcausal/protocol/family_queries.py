@@ -23,6 +23,8 @@ MAX_TERM_COUNT = 64
 # These bound an answer at 16 MB, and the lookup tables of one pass at 34 MB.
 MAX_SUM_COUNT = 4_000_000
 MAX_FEATURE_COUNT = 16_384
+# A cohort answers many fits, and stores each answer.
+MAX_FIT_SUM_COUNT = 100_000
 # The noise floor examines every triple of a family's regressors.
 MAX_TRIPLE_COUNT = 3_000_000
 MAX_FILTER_COUNT = 8
@@ -234,9 +236,10 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
     # The floor's argument for a filter holds for one family.
     if any(family.filters for family in query.families) and (query.round, len(query.families)) != ("fit", 1):
         raise InputError("`filters` needs a query of round 'fit' with one family")
+    max_sum_count = MAX_FIT_SUM_COUNT if query.round == "fit" else MAX_SUM_COUNT
     sizes = {
         "families": (len(query.families), MAX_FAMILY_COUNT),
-        "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), MAX_SUM_COUNT),
+        "sums": (sum(family.size * (family.size + 3) // 2 + 2 for family in query.families), max_sum_count),
         "features": (len(query.features), MAX_FEATURE_COUNT),
         "triples of variables": (
             sum(
