@@ -10,6 +10,7 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [adjustment-sets](adjustment-sets.md) | Adjustment sets on a graph that is not a complete PAG |
 | [altered-values](altered-values.md) | Values that an exporting tool has altered |
 | [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
+| [answer-timing](answer-timing.md) | Keeping the time of an answer from showing a cohort's size |
 | [baseline](baseline.md) | Baseline |
 | [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
 | [boot-gate](boot-gate.md) | The boot gate |

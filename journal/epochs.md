@@ -76,11 +76,11 @@ been tuned. `calendar_report.py` has what `site approve` prints.
 The threat model is that of [Privacy](../docs/privacy.md): the coordinator, the analysts and the other sites collude and send any request. The
 steward, the site's machine and its secret are trusted. The site's clock is not needed for claims 1, 2 and 4.
 
-Neighbouring inputs differ by one patient, who is added to or removed from at most one entry of each export, in every study. The steward's commands
+Neighbouring inputs differ by one patient, who is added to or removed from at most one entry of each export. The steward's commands
 are the same under both, except that a small `Add` may be absent altogether. Public are the variable names, the options, the times of all commands
-but `Add`, and **whether a full export of the main study equals an earlier one**. That last bit is the price of giving an unchanged export no fresh noise: a patient who is the
-only difference between two exports is not hidden. An analyst can define a population of one patient, so other studies reveal no such bit: their ids cover the
-reservation. Their unchanged exports get fresh noise if the steward buys them again, within the same floors.
+but `Add`, and **whether a full export equals an earlier one**. That last bit is the price of giving an unchanged export no fresh noise: a patient who is the
+only difference between two exports is not hidden. A site has one study so far. An analyst can define a population of one patient, so the ids of
+populations must reveal no such bit: they have to cover the reservation.
 
 ### Claim 1: a patient's releases are `lifetime_rho`-zCDP, up to the gates' delta
 
@@ -91,7 +91,7 @@ reservation. Their unchanged exports get fresh noise if the steward buys them ag
    A copy of the site cannot add a cohort to an index that has a charged cohort which its manifest lacks. So a patient pays at most the sum, over
    indices, of the largest cohort's total. That is `compose_charges`.
 3. `authorize_request` and `authorize_offers` are the only sources of charges. Both refuse if that sum would pass the lifetime rho. Each rho is fixed before
-   its noise is drawn, from public values and earlier noisy outputs. This is the filter for fully adaptive composition in
+   its noise is drawn, from public values and earlier noisy outputs; a fit states its own. Summaries that are computed ahead leave the site only after their charge. This is the filter for fully adaptive composition in
    [the earlier argument](continual-release.md#accounting), whose treatment of delta is unchanged.
 4. Three decisions depend on record counts, and each reads only a noisy count.
    - The default calendar reads one count, drawn once in the site's life at rho 5e-7. It has its own ledger index.
@@ -99,7 +99,7 @@ reservation. Their unchanged exports get fresh noise if the steward buys them ag
    - Whether waiting additions are sealed reads one count for each count date. Each entry is in one of those, also if the clock jumps.
 
    So a patient is in at most two schedule draws of an export, each at half of the schedule round's rho. Every cohort pays that round before it
-   is offered. A waiting patient is covered by the full export's charge, because the index costs its largest total.
+   is offered, and the offer states only the sum of the sealed cohorts' draws, if that is above the gate. A waiting patient is covered by the full export's charge, because the index costs its largest total.
 5. A count date draws the same way with and without additions. So an absent `Add` differs from an empty one only if the noise calls the empty
    one large. That takes 9 deviations, with a probability below 3e-18 for each addition.
 
@@ -115,10 +115,11 @@ This is a bound on unbiased estimates by someone who does not know the other rec
 1. Fix a count, and a change v of the records that raises it by 1. For a cell, v is the contrast over the cell's variables, with the other variables drawn from
    their marginals. For a total, it is one more such record. If v moves a release's sums by u in L2 norm, noise of scale s gives the Fisher information (u / s)²
    about v. Information adds up over adaptively chosen releases, and its inverse bounds the variance (Cramér-Rao).
-2. A query kind declares `count_unit`, a bound on u for every count. `FlooredMechanism` uses a scale of at least m `count_unit` / sqrt(share). So a release has at
+2. A query kind declares `count_unit`, a bound on u for every count. `DiscreteGaussianMechanism` uses a scale of at least m `count_unit` / sqrt(share). So a release has at
    most its floor share of information about any count. This needs no history, and refuses nothing: a plan that repeats a pair only raises its own noise.
-3. The shares of the exports that enter service in one epoch, over all studies, sum to at most 0.9 (`quote_export`). The fits on them have at most 0.1.
-   The sum is checked against the ledger again at each charge, which stops a clone.
+3. The shares of the exports that enter service in one epoch sum to at most 0.9 (`quote_export`). The fits on them have at most 0.1.
+   The sum is checked against the ledger again at each charge, which stops a clone. Entries under an earlier secret keep their reservation, so a new secret gets no second floor.
+   Their cohort ids get a prefix, so an entry that the coordinator forges pays for nothing and selects no reservation for the site's own cohort.
 4. A release counts against the epoch of its *export*, whenever it is requested. A coordinator gains nothing by delaying a request, and an export that
    serves for years has one floor in all.
 5. Totals need another argument, because the histograms of d variables give the total d times. Any release has at most 2 rho of information about one record,
@@ -128,7 +129,8 @@ This is a bound on unbiased estimates by someone who does not know the other rec
 
 ### Claim 4: an average over all epochs keeps m / sqrt(5)
 
-Every floor share is at most 5 times its rho, so the default lifetime has five floors. Five snapshots have five today, and in fact more, because their moments,
+An export's floor share is at most 5 times its rho. One fit may have any ratio, but all fits together have at most 5 times the rho of their account, and a new price table counts
+them as at least the rho that buys their floor share. So the default lifetime has five floors. Five snapshots have five today, and in fact more, because their moments,
 marginals and tables each have their own. The exception is `fedcausal run`, whose one export has 0.9 for a rho of 0.125. A larger lifetime rho buys floors in
 proportion, and `site approve` says so. The charges of earlier releases count against the rho, and keep the floors that they had.
 
@@ -136,7 +138,6 @@ proportion, and `site approve` says so. The charges of earlier releases count ag
 
 | Case | Deviation at m = 10 |
 |---|---|
-| Copies of a variable under other names, to someone who knows that they are copies | With k copies, a cell's deviation falls by sqrt(k). From the yearly moments' 20, five copies reach 9 |
 | Stages whose sums are not released: the norm histogram, the gates' least counts and a continuous variable's bins | Not bounded. Only a norm bound, a decision or quantiles leave the site, as today |
 | A continuous variable with many values, or with a tie that its noisy quantiles do not show | Its `count_unit` is 0, as if a record could cross any boundary by an arbitrarily small change |
 | Clipping, which makes a sum slightly nonlinear in a record's features | Not bounded |
@@ -146,14 +147,14 @@ In every case, the deviation is at least 1 / sqrt(2 rho).
 
 ### Checks
 
-- `test_prices.py` spends every account over six years. OpenDP composes the mechanism's noise scales to between 0.96 and 1.0, and agrees with `compose_charges`
-  and with the stated epsilon to 1e-4.
-- `test_noise_floor.py` measures the Fisher information of the real count, marginal and moment answers about a cell, a level and the total with binary variables, and about a cell
-  with continuous variables that have few values. It also averages a lifetime of the mechanism's least noise, and gets 4.47 within 1.5%.
-- `test_authorization.py` runs random commands, clock jumps and hostile requests over three studies. A check that knows each patient's id recomputes all three limits.
-- Of 18 single changes that each disable a limit or a rule, the tests first missed three. They now detect all.
+- `tests/privacy/test_accounting.py` and the tests of the price table compare `compose_charges` and the stated epsilon with OpenDP, and with a sum for each patient.
+- `tests/site/test_noise_floor.py` asks a running site for every round and fit of an export and of its correction, all aimed at one cell. It replays the noise on a changed table to measure the Fisher information.
+  At m = 10, the cell had a deviation of 13.8 for two binary variables, 12.5 with a lifetime rho of 50, and 12.9 to 155 with tied continuous variables at 5,000 or 100,000 records. The difference of the two totals had 31.7.
+  Eight copies of a variable gave 8.0, until the moments scaled the features of copies down.
+- `test_authorization.py` runs random commands, clock jumps and hostile requests. A check that knows each patient's id recomputes all three limits.
+- Of 18 single changes to the prototype that each disable a limit or a rule, its tests first missed three, and then detected all. That was not repeated on the product.
 
-A model that had written neither the code nor this argument reviewed both, and found three faults here, which are fixed and tested. A population's cohort id showed, without noise, whether it was empty
+A model that had written neither the prototype nor this argument reviewed both, and found three faults here, which are fixed and tested. A population's cohort id showed, without noise, whether it was empty
 or left out nobody. A repeated export kept the additions that the steward meant to delete. Additions still paid the old price after the steward had lowered `export_rho`; they now need a new export.
 It also found plans that took a family answer down to a deviation of 6.3, by splines and indicators of missing values. The family query's bound now covers them.
 

@@ -22,3 +22,5 @@ A model read the site's code for everything that a coordinator can make grow.
 messages can still take about 1 GB; that was not measured.
 
 **Tests.** `tests/site/test_resource_limits.py`. `test_exploratory_query_cannot_be_relabelled_as_official` and `test_coordinator_that_drops_a_charge_does_not_stall_other_batches` are expected to fail.
+
+**Since [epochs](../epochs.md).** A request has no kind, and a cohort answers one query in each round (`test_cohort_answers_no_second_query_of_a_round`). A batch has at most 32 distinct queries, a cohort at most 1,000 fits, and the store at most 64 unpaid answers beside the summaries.

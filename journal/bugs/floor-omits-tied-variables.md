@@ -1,4 +1,4 @@
-# The noise floor omitted tied values other than 0: partly fixed
+# The noise floor omitted tied values other than 0: fixed
 
 **Found by** a model, while it fixed [the same mistake for mostly zero variables](floor-omits-small-groups.md).
 
@@ -28,3 +28,5 @@ Counting every regression would leave each pair of continuous variables 2 of the
 The deviation was 7.4. No further fix was tried.
 
 **Tests.** In `tests/site/test_noise_floor.py`: `test_regressions_of_a_variable_with_two_nonzero_values_keep_the_noise_floor`. Those for three values and a small site are expected failures.
+
+**Since [epochs](../epochs.md).** No tables or regressions remain. Each release keeps its own share of one floor, so no reserved query is refused. `tests/site/test_noise_floor.py` measures the sum on a running site.

@@ -1,4 +1,4 @@
-# Small studies of mostly zero variables skip regressions: open
+# Small studies of mostly zero variables skip regressions: fixed
 
 **Found by** an independent test of sites, by a model. It is a cost of [an earlier fix](floor-omits-small-groups.md), which stays because that bug broke the noise floor.
 
@@ -12,3 +12,5 @@ gave least deviations of 15.6 without a conditioner, 17.7 with a binary one and 
 **Not tried.** A planner that asks at most 2. It would help only a first search, and would call an edge `adjacent` after fewer tests.
 
 **Test.** `test_search_of_mostly_zero_variables_skips_no_regression` in `tests/site/test_noise_floor.py`, an expected failure.
+
+**Since [epochs](../epochs.md).** No tables or regressions remain. Each release keeps its own share of one floor, so no reserved query is refused. `tests/site/test_noise_floor.py` measures the sum on a running site.

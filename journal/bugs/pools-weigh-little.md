@@ -23,3 +23,5 @@ can do.
 An earlier merge only moves the gain. A refresh every 14 nights would reach it, and spend the default lifetime budget with its eighth release.
 
 **Test.** `tests/site/test_release_schedule.py` (`test_added_records_have_the_precision_of_a_snapshot_within_the_interval`, an expected failure).
+
+**Since [epochs](../epochs.md).** There are no pools. A sealed group has the full price, which is the table's second row, until the next full export. The expected failure is `test_added_records_have_the_precision_of_one_export`.

@@ -23,3 +23,5 @@ quotas, and the mean recall of `adjacent` edges over 120 nights is unchanged (0.
 **Open.** Searches can use the quota before the first pool is released, or before the growth begins.
 
 **Tests.** `test_searches_that_use_every_quota_prevent_no_merge`. The open cases are expected failures: `test_searches_before_the_first_addition_prevent_no_merge`, and one in `tests/site/test_release_schedule.py`.
+
+**Since [epochs](../epochs.md).** There are no merges, and no request uses a later export's budget (`test_no_request_uses_the_budget_of_a_later_year`).

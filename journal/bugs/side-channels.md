@@ -23,3 +23,5 @@ Known bug K25, from the [design of additions](../continual-release.md). It stays
 | The epsilon of the rho spent so far is no proven bound | The spending is chosen adaptively. The guarantee is the lifetime budget, which is fixed in advance. A privacy odometer was not built |
 
 **Tests.** `tests/site/test_empty_additions.py`. `test_offer_does_not_show_that_one_patient_was_added` and `test_offer_does_not_show_whether_a_refresh_changed_a_record` are expected to fail. Timing cannot be tested deterministically.
+
+**Since [epochs](../epochs.md).** A small addition causes no request (`tests/site/test_hidden_additions.py`), and each pass is followed by [a random delay](../answer-timing.md). Equal exports stay recognizable, and that expected failure remains.

@@ -1,6 +1,6 @@
 # A cell of fewer than 10 records is released with noise
 
-Known bug K23, from a comparison of the manual with the requirement that no summary covers fewer than 10 records. It stays open.
+Known bug K23, from a comparison of the manual with the requirement that no summary covers fewer than 10 records.
 
 **Symptom.** In a table of 20,000 records, a cell of 3 was released as -45.
 
@@ -32,3 +32,5 @@ A review by a model noted that two releases of a pool, and two stated record cou
 The levels and pairs within the difference would still have had no gate. It was rejected.
 
 **Test.** `test_two_releases_do_not_differ_by_three_records` in `tests/site/test_release_plan.py` is expected to fail.
+
+**Since [epochs](../epochs.md).** A site answers no table, and an export's cohorts are disjoint and gated. A cell that follows from sums, and the difference of two exports, have the floor and no gate: see `tests/site/test_noise_floor.py`.

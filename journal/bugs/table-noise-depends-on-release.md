@@ -1,4 +1,4 @@
-# A table's noise depends on the release that charged it: open
+# A table's noise depends on the release that charged it: fixed
 
 Found by an independent test of the operator's tools, by a model.
 
@@ -12,3 +12,5 @@ A site that returned to 0.4.0 refused its paid tables with "a recomputed answer 
 The changelog says that such a site must not return to 0.4.0.
 
 **Test.** The expected failures of `tests/site/test_answers_across_releases.py`.
+
+**Since [epochs](../epochs.md).** Answer version 4 has no tables, and an earlier charge is only a rho.

@@ -52,3 +52,5 @@ A stricter site's tables are noisier at the same charge. After an upgrade, a coh
 
 **Tests.** `tests/site/test_noise_floor.py`; `tests/privacy/test_count_precision.py` compares the formula with least squares; `test_equivalent_spellings_of_a_query_are_refused`.
 The lost answers of an earlier release are an expected failure.
+
+**Since [epochs](../epochs.md).** No tables or regressions remain. Each release keeps its own share of one floor, so no reserved query is refused. `tests/site/test_noise_floor.py` measures the sum on a running site.

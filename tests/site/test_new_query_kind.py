@@ -7,6 +7,7 @@ import pytest
 from fedcausal.protocol.epochs import SUMMARY_ROUNDS, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MarginalQuery, Query, compute_query_id
+from fedcausal.protocol.rowlevel_queries import RowLevelQuery
 from fedcausal.queries.executor import QueryKindError
 from fedcausal.queries.kind import QueryKind
 from fedcausal.queries.registry import QUERY_KINDS, get_query_kind, get_query_purpose
@@ -61,7 +62,8 @@ def release_until_refusal(release_answers):
 
 def test_registry_has_every_query_type_after_its_prerequisites():
     types = list(QUERY_KINDS)
-    assert set(types) == set(Query.__args__)
+    # A row-level query occurs only in stored data.
+    assert set(types) == set(Query.__args__) - {RowLevelQuery}
     for index, kind in enumerate(QUERY_KINDS.values()):
         assert {type(query) for query in kind.prerequisites} <= set(types[:index])
     with pytest.raises(InputError, match="EventQuery"):
