@@ -23,9 +23,8 @@ from benchmarks.clinical import scorer
 from benchmarks.clinical import truth as clinical
 from benchmarks.clinical.evaluate import SIZES, parse_size
 from benchmarks.scoring import format_score
-from fedcausal.discovery import pipeline
-from fedcausal.discovery.checks.pair_checks import CHECKS
-from fedcausal.discovery.skeleton.statuses import decide_skeleton
+from fedcausal.discovery import engine, pipeline
+from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from fedcausal.independence.family import parameters
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
@@ -105,9 +104,9 @@ def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str
         file=sys.stderr,
     )
     graphs = {name: graph}
-    for omitted in CHECKS[2:] if options.ablate else ():
-        checks = [check for check in CHECKS if check is not omitted]
-        with patch.object(pipeline, "decide_skeleton", partial(decide_skeleton, checks=checks)):
+    for omitted in ALL_CHECKS[2:] if options.ablate else ():
+        checks = [check for check in ALL_CHECKS if check is not omitted]
+        with patch.object(engine, "decide_skeleton", partial(decide_skeleton, checks=checks)):
             graphs[f"{name} without {omitted.__name__}"] = pipeline.build_graph(
                 result.inspector, (), settings
             )

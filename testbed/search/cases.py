@@ -13,7 +13,7 @@ from fedcausal.protocol.tester import NO_VARIABLE
 from testbed.search.gaussian import GaussianTester, compute_covariance, draw_weights
 
 # The least margin that the test records resolve.
-_ORACLE_MARGIN = 4e-9
+_ORACLE_MARGIN = 4e-12
 
 
 @dataclass(frozen=True)

@@ -15,7 +15,7 @@ from fedcausal.independence.records import RECORD_DTYPE
 from fedcausal.protocol.tester import NO_VARIABLE, Correlations
 
 # A smaller partial correlation is a rounding error.
-ROUNDING_ERROR = 1e-11
+ROUNDING_ERROR = 1e-12
 _ROW_COUNT = 1e6
 
 

@@ -22,6 +22,9 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
 
     A set cancels an edge by chance with about the probability of the share of the effect that it allows.
     """
+    remote = evidence.remote_challenges.get(pair)
+    if remote and remote.chance < parameters.MAX_CANCELLATION:
+        return remote.test
     # The bound of an independent test is that of its first feature.
     if pair not in evidence.open_challenges or evidence.tests[pair].positions[0]:
         return None

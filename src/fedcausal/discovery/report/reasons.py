@@ -30,7 +30,9 @@ REASON_TEMPLATES = {
         "an interaction of {variable} with another cause could explain the dependence"
     ),
     UnresolvedReason.SPARSE: "too few records have {variable}, which could explain the dependence",
-    UnresolvedReason.LOST_SITES: "no site holds the pair together with {variable}",
+    UnresolvedReason.LOST_SITES: (
+        "no site holds the pair together with {variable} and its other possible causes"
+    ),
     UnresolvedReason.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
     UnresolvedReason.PRODUCT: "a test finds no main effect, but the product with {variable} has an effect",
 }

@@ -12,6 +12,7 @@ from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
+from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -137,6 +138,16 @@ class Evidence:
                     if is_precise and not _shows_dependence(test):
                         challenges[x, y].append(test)
         return dict(challenges)
+
+    @cached_property
+    def remote_challenges(self) -> Mapping[Pair, RemoteChallenge]:
+        """For each dependent pair that a set far from its parents may separate, the test of that set."""
+        tests = [
+            test
+            for pair, test in self.tests.items()
+            if test.verdict == Verdict.DEPENDENT and not self.knowledge.is_required[pair]
+        ]
+        return find_remote_challenges(self.tester, tests, self.neighbourhoods)
 
 
 def _shows_dependence(test: Test) -> bool:

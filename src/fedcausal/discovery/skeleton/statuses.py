@@ -8,6 +8,7 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.coverage import COVERAGE_CHECKS
 from fedcausal.discovery.checks.pair_checks import CHECKS, Finding, find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.parent_selection import Parents
@@ -15,6 +16,7 @@ from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.protocol.tester import Verdict
 
 Status = Literal["adjacent", "separated", "unresolved", "never_observed"]
+ALL_CHECKS = (*CHECKS, *COVERAGE_CHECKS)
 
 
 @dataclass(frozen=True)
@@ -35,7 +37,7 @@ class Skeleton:
 
 
 def decide_skeleton(
-    evidence: Evidence, checks: Iterable[Callable[[Evidence], Iterator[Finding[TestKey]]]] = CHECKS
+    evidence: Evidence, checks: Iterable[Callable[[Evidence], Iterator[Finding[TestKey]]]] = ALL_CHECKS
 ) -> Skeleton:
     findings = defaultdict[Pair, list[Finding[TestKey]]](list)
     for check in checks:

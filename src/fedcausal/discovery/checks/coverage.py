@@ -1,0 +1,77 @@
+"""Checks for separators that the challenges of the parents cannot reach."""
+
+from collections.abc import Iterator
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.checks.pair_checks import find_separating_challenge
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family.verdicts import Test, TestKey
+from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.protocol.tester import Verdict
+
+# A variable explains an effect up to its correlation with one end. Several together can explain more.
+_EXPLAINED_RATIO = 2.0
+
+
+def check_remote_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A set far from the parents shows no dependence, or is predicted to separate and has no test."""
+    for pair, (test, _) in evidence.remote_challenges.items():
+        if not find_separating_challenge(evidence, pair):
+            code = UnresolvedReason.DEPTH if test.is_truncated else UnresolvedReason.PARENTS
+            yield Finding(pair, code, (test.key,))
+
+
+def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A possible separator has two variables, or one and an end, that are never observed together.
+
+    Nothing then tests or predicts that set, so it counts if its correlations are large enough.
+    """
+    is_observed = evidence.summary.observed_shares > 0
+    is_active = (is_observed & ~np.eye(len(is_observed), dtype=np.bool_)).any(axis=1)
+    # Its inputs stand in for a derived variable.
+    is_active[list(evidence.summary.inputs)] = False
+    is_unobserved = ~is_observed & is_active[:, None]
+    for pair, test in evidence.tests.items() if (is_unobserved & is_active).any() else ():
+        if test.verdict == Verdict.DEPENDENT and not find_separating_challenge(evidence, pair):
+            for variable in islice(_list_obstacles(evidence, test, is_unobserved), 1):
+                yield Finding(pair, UnresolvedReason.LOST_SITES, (test.key,), variable)
+
+
+def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bool_]) -> Iterator[int]:
+    """`is_unobserved[a, b]`: a could be in a separator, and no site has it with b."""
+    (x, y, given, _), (is_linked, _, is_excluded) = test.key, evidence.neighbourhoods
+    is_candidate = ~(is_excluded[:, x] & is_excluded[:, y])
+
+    def measure_link(variable: int, end: int) -> float:
+        """Return the larger of the plain and the partial correlation, or 1 if there is none."""
+        if is_unobserved[variable, end]:
+            return 1.0
+        members = [item for item in sorted(given) if item != variable and not is_unobserved[variable, item]]
+        return max(
+            compute_norm(compute_correlations(evidence.summary, variable, end, item))
+            for item in ((), members)
+        )
+
+    def measure_path(variable: int) -> float:
+        return _EXPLAINED_RATIO * measure_link(variable, x) * measure_link(variable, y)
+
+    may_join = (is_linked[[x, y]] | is_unobserved[:, [x, y]].T) & is_candidate
+    # Given a common neighbour, its other causes are joined to both ends.
+    is_spouse = is_linked[is_linked[x] & is_linked[y]].any(axis=0) & is_candidate
+    is_needed = may_join.all(axis=0) | (is_spouse & is_unobserved[:, [x, y]].any(axis=1))
+    for variable in np.flatnonzero(is_needed).tolist():
+        if is_unobserved[variable, [x, y]].any():
+            if measure_path(variable) > abs(test.effect):
+                yield variable
+        elif others := np.flatnonzero(may_join.any(axis=0) & is_unobserved[:, variable]).tolist():
+            links = [[measure_link(item, end) for end in (x, y)] for item in (variable, *others)]
+            if _EXPLAINED_RATIO * np.max(links, axis=0).prod() > abs(test.effect):
+                yield variable
+
+
+COVERAGE_CHECKS = (check_remote_sets, check_unobserved_variables)
