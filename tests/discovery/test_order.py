@@ -13,7 +13,7 @@ from testbed.search.gaussian import create_gaussian_tester, create_weights, draw
 def propose_for_weights(weights, observed_count=None, order=None, must_precede=None):
     count = observed_count or len(weights)
     return propose_order(
-        create_gaussian_tester(weights, count).pool_correlations(0),
+        create_gaussian_tester(weights, count).correlations,
         [np.arange(count) if order is None else np.array(order)],
         np.zeros((count, count), bool) if must_precede is None else must_precede,
         False,
@@ -109,7 +109,7 @@ def test_best_of_several_starts_is_proposed():
     edge_counts = []
     for _ in range(20):
         weights = draw_weights(rng, create_random_dag(rng, 12, 0, 5))
-        correlations = create_gaussian_tester(weights).pool_correlations(0)
+        correlations = create_gaussian_tester(weights).correlations
         orders = [rng.permutation(12) for _ in range(4)]
         edge_counts.append(
             [

@@ -17,7 +17,7 @@ from testbed.search.gaussian import create_gaussian_tester, create_weights
 
 
 def create_model(weights, error=0.0):
-    correlations = create_gaussian_tester(weights).pool_correlations(0)
+    correlations = create_gaussian_tester(weights).correlations
     return create_pairwise_model(correlations._replace(errors=correlations.errors + error))
 
 

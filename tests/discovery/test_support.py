@@ -22,7 +22,7 @@ class SwitchedOracle:
         return getattr(self.oracle, name)
 
     def pool_correlations(self, replicate):
-        return (self.other if 0 < replicate <= self.switched_count else self.oracle).pool_correlations(0)
+        return (self.other if 0 < replicate <= self.switched_count else self.oracle).correlations
 
     def run_tests(self, batch, replicates):
         outcomes, is_switched = (
@@ -156,7 +156,7 @@ def test_replicate_whose_order_proposes_the_edge_repeats_a_precise_separation():
         """The replicates' correlations join a and c, and do not relate them to b."""
 
         def pool_correlations(self, replicate):
-            return (create_oracle("a>c b")[0] if replicate else self.oracle).pool_correlations(0)
+            return (create_oracle("a>c b")[0] if replicate else self.oracle).correlations
 
         def run_tests(self, batch, replicates):
             outcomes = self.oracle.run_tests(batch)

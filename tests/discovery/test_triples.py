@@ -18,7 +18,7 @@ def test_pruning_keeps_the_members_that_move_the_covariance_by_more_than_its_err
     """c is a strong common cause and w a weak one. p causes only y, and u only c."""
     names = "xycwpu"
     effects = {"cx": 0.5, "cy": 0.5, "wx": 0.04, "wy": 0.04, "py": 0.8, "uc": 0.5}
-    correlations = create_gaussian_tester(create_weights(names, effects)).pool_correlations(0)
+    correlations = create_gaussian_tester(create_weights(names, effects)).correlations
     correlations = correlations._replace(errors=correlations.errors + error)
 
     pruned = prune_separators(correlations, np.array([0]), np.array([1]), pack_words(np.arange(6)[None] > 1))

@@ -84,7 +84,7 @@ def _propose_set(
 def _rank_toggles(
     summary: Summary, x: int, y: int, given: frozenset[int], neighbourhoods: Neighbourhoods
 ) -> list[int]:
-    """Return the members that may leave and the nearby variables that may join, by their change of the effect.
+    """Return the members that may leave and the others that may join, by their change of the effect.
 
     A collider's descendant changes the effect only once the collider has left, so a change counts both given
     the whole set and given the set without the common neighbours.
