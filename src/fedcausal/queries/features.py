@@ -49,7 +49,7 @@ _MAX_SECONDARY_VALUE = 3.0
 _MAX_CATEGORICAL_SQUARED_NORM = 8.0
 _MAX_SQUARED_WEIGHT = 16.0
 # Rho's noise on a sum is about this times the squared norm and the noise factor (journal/family-queries.md).
-_JUMP_NOISE_RATIO, _MIN_JUMP_NORM = 0.77, 13.6
+_JUMP_NOISE_RATIO, _MIN_JUMP_NORM = 1.2, 8.7
 # Without ties, neighbouring quantiles from 0.05 to 0.95 are about 60 or more of the 1,024 cells apart.
 _MAX_TIE_CELL_COUNT = 16
 _INNER_QUANTILES = slice(2, -2)
@@ -322,6 +322,9 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, we
         scales[0] *= weight
         sources = np.abs(np.arange(len(counts))[:, None] - levels).argmin(axis=1)
     scales = np.minimum(scales, max_jump / np.abs(features - features[:, mode, None]).max(axis=1))
+    # The floor depends on the jump of all features together.
+    squared_jumps = np.cumsum(np.square((features - features[:, mode, None]) * scales[:, None]), axis=0)[-1]
+    scales = scales * min(1.0, max_jump / math.sqrt(squared_jumps.max()))
     table = np.zeros((len(slots), _DISCRETE_CODE_COUNT), np.int16)
     table[:, : len(counts)] = _quantize(features * scales[:, None])[:, sources]
     jumps = table[:, levels].astype(np.int64) - table[:, levels[mode], None]
