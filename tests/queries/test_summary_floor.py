@@ -131,6 +131,37 @@ def test_copies_of_a_variable_give_a_cell_no_more_precision_and_keep_their_noise
     assert errors.std() == pytest.approx(deviation, rel=0.2)
 
 
+@pytest.mark.parametrize("incomplete_count", [1, 4, 20])
+def test_masks_of_variables_that_are_missing_together_give_a_cell_no_more_precision(incomplete_count):
+    """Each mask repeats the count of the records that have y = 1 and are outside the subgroup."""
+    generator, plan = np.random.default_rng(5), NoisePlan(2.0)
+    selector, y = (generator.random((2, 100_000)) < [[0.3], [0.03]]).astype(np.uint8)
+    columns = {"selector": selector, "y": y} | {
+        f"z{index:02}": np.where(selector, generator.normal(size=100_000), np.nan).astype(np.float32)
+        for index in range(incomplete_count)
+    }
+    dictionary = build_dictionary(
+        Variable(name, "continuous") if name > "z" else Variable(name, "binary", ("0", "1"))
+        for name in columns
+    )
+    answers = answer_summaries(MemoryTable(columns), dictionary, plan)
+    answer, marginals = answers["moments"], decode_marginals(dictionary.variables, answers["marginals"])
+    jumps = [
+        np.ptp(item.table[0, :2]) / FEATURE_UNIT
+        for item in build_feature_maps(marginals, answers["marginals"])[:2]
+    ]
+    deviation = answer["noise_deviation"][0]
+    information = (jumps[0] ** 2 + incomplete_count) * jumps[1] ** 2 / deviation**2
+    assert information <= 1.0001 * get_round_price(plan.price, "moments", 10).floor_share / 10**2
+    # The masks' products with each other and with the intercept are all one count.
+    if incomplete_count == 20:
+        masks = 2 + np.cumsum(answer["feature_counts"][2:].astype(int) + 1)
+        rows, entry_columns = (masks[indices] for indices in np.tril_indices(len(masks), -1))
+        assert answer["gram"][rows * (rows + 1) // 2 + entry_columns].std() == pytest.approx(
+            deviation, rel=0.2
+        )
+
+
 @pytest.mark.parametrize("record_count", [100_000, 1_000_000])
 def test_average_of_a_lifetime_of_releases_is_as_noisy_as_that_of_five_snapshots(record_count):
     """Every release gives each of 20,000 cells with the least noise that the mechanism permits."""

@@ -22,7 +22,7 @@ from fedcausal.queries.features import (
     FeatureMap,
 )
 from fedcausal.queries.marginal.answer import Marginal
-from fedcausal.queries.moment.copies import COPY_RHO_SHARE, encode_copies, find_copies, scale_copies
+from fedcausal.queries.moment.copies import COPY_RHO_SHARE, Copies, encode_copies, protect_copies
 from fedcausal.queries.moment.gram import FeatureReader
 from fedcausal.queries.moment.norm_bound import NormBound, choose_norm_bound
 from fedcausal.queries.moment.pair_gate import PAIR_GATE_RHO_SHARE, apply_pair_gate
@@ -49,7 +49,7 @@ def compute_moment_answer(
     first, second = np.tril_indices(len(variables))
     is_gated = ~(has_features[first] & has_features[second])
     gram, deviation = np.zeros(1), 0.0
-    is_copy, feature_scales = np.zeros((len(variables), len(variables)), np.bool_), np.ones(len(variables))
+    copies = Copies(np.zeros((len(variables), len(variables)), np.bool_), np.ones(len(variables)))
     if used_maps := [feature_map for feature_map in summed_maps if len(feature_map.slots)]:
         bound = NormBound(reader.max_squared_norm, reader.max_squared_norm)
         # A lower bound only reduces noise, and the reference's mechanism adds none.
@@ -57,9 +57,10 @@ def compute_moment_answer(
             bound = _release_norm_bound(reader, used_maps, mechanism, thread_count)
         exact_gram, pair_counts = reader.compute_sums(bound, thread_count)
         gram, deviation = _release_gram(exact_gram, reader.feature_count, bound, used_maps, mechanism)
-        if (is_copy := find_copies(gram, deviation, summed_maps)).any():
+        if deviation:
             deviations = deviation * _OFF_DIAGONAL_WEIGHT / _list_weights(reader.feature_count)
-            feature_scales = scale_copies(gram, deviations, summed_maps, is_copy, mechanism)
+            copies = protect_copies(gram, deviations, summed_maps, mechanism)
+            deviation *= copies.noise_ratio
         is_gated[~is_gated] = apply_pair_gate(gram, deviation, pair_counts, used_maps, mechanism)
     stops = 1 + np.cumsum([len(feature_map.table) for feature_map in feature_maps])
     for stop, feature_map, summed_map in zip(stops.tolist(), feature_maps, summed_maps, strict=True):
@@ -74,9 +75,9 @@ def compute_moment_answer(
         ),
         "mask_kinds": np.array([feature_map.mask_kind for feature_map in feature_maps], np.uint8),
         "gated_pairs": is_gated.astype(np.uint8),
-        "copy_pairs": encode_copies(is_copy),
+        "copy_pairs": encode_copies(copies.is_copy),
         # The matrix has each variable's features, but not its mask, times this. It is 1 without copies.
-        "feature_scales": feature_scales,
+        "feature_scales": copies.scales,
     }
 
 
