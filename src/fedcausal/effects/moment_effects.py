@@ -31,7 +31,7 @@ from fedcausal.effects.scales import (
 from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.queries import MomentQuery
-from fedcausal.queries.features import build_feature_maps
+from fedcausal.queries.features import build_feature_maps, scale_feature_map
 
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
@@ -95,6 +95,7 @@ class MomentEstimator:
             return
         cohorts = self._consortium.cohorts
         columns: dict[str, list[CohortVariable | None]] = {name: [None] * len(cohorts) for name in new_names}
+        answers = self._consortium.read_answers(cohorts, MomentQuery())
         for row, item in enumerate(cohorts):
             marginals, cohort = item.all_marginals, item.cohort
             indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
@@ -103,7 +104,7 @@ class MomentEstimator:
                 if len(feature_map.slots):
                     columns[marginals[index].variable.name][row] = CohortVariable(
                         marginals[index],
-                        feature_map,
+                        scale_feature_map(feature_map, answers[row]["feature_scales"][index]),
                         item.count_noise,
                         cohort.noisy_record_count,
                         cohort.noise_plan.min_record_count,

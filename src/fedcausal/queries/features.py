@@ -141,6 +141,13 @@ def build_residual_map(
     )
 
 
+def scale_feature_map(feature_map: FeatureMap, scale: float) -> FeatureMap:
+    """Multiply the features, but not the mask, as an entry of a moment answer's `feature_scales` does."""
+    table, count = feature_map.table.copy(), len(feature_map.slots)
+    table[:count] = np.rint(table[:count] * scale)
+    return replace(feature_map, table=table, deviation=scale * feature_map.deviation)
+
+
 def _estimate_squared_norm(marginals: Sequence[Marginal]) -> float:
     return 1.0 + 1.7 * sum(marginal.observed_count > 0 for marginal in marginals)
 
@@ -166,13 +173,8 @@ def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: 
         return int(np.square(table.astype(np.int64) - table[:, tied_cell, None]).sum(axis=0).max())
 
     scale = min(max_jump * FEATURE_UNIT / math.sqrt(max(compute_count_unit(feature_map.table), 1)), 1.0)
-    table = np.rint(feature_map.table * scale).astype(np.int16)
-    return replace(
-        feature_map,
-        table=table,
-        count_unit=compute_count_unit(table),
-        deviation=scale * feature_map.deviation,
-    )
+    scaled = scale_feature_map(feature_map, scale)
+    return replace(scaled, count_unit=compute_count_unit(scaled.table))
 
 
 def _choose_weights(marginals: Sequence[Marginal], max_added_norm: float) -> NDArray[np.float64]:
