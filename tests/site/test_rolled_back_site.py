@@ -196,6 +196,7 @@ def test_new_disk_without_a_checkpoint_repeats_paid_answers_and_charges_nothing(
     deployment.start_service()
     assert publish_graph(deployment) == expected
     deployment.run_steward_command("snapshot", write_export(tmp_path / "new.csv", 10_000), *options)
+    deployment.run_steward_command("replace", "--yes")
     assert "confirm-spending" in deployment.run_search().pause_reason
     assert deployment.get_site_status().spent_rho == expected[1]
     deployment.run_steward_command("enrol", deployment.invitation_path, "--assume-ledger-complete")
@@ -222,7 +223,7 @@ def test_move_to_another_cluster_needs_a_confirmation_and_a_new_approval(deploym
     assert "but the site belongs to" in deployment.start_service()
 
 
-def test_addition_does_not_keep_a_variable_that_the_first_export_lost_and_corrected(deployment, tmp_path):
+def test_addition_is_not_kept_beside_a_corrected_variable(deployment, tmp_path):
     def write_export_with_bmi(name, first_id, sign):
         columns = generate_columns(first_id, 6000)
         return write_export(tmp_path / name, first_id, bmi=100 + sign * (columns["bmi"] - 50))
@@ -230,8 +231,10 @@ def test_addition_does_not_keep_a_variable_that_the_first_export_lost_and_correc
     deployment.run_steward_command("snapshot", write_export_with_bmi("first.csv", 0, -1))
     deployment.run_steward_command("approve", "--yes", "--variables", "age,bmi")
     deployment.run_steward_command("snapshot", write_export_with_bmi("night.csv", 10_000, -1), "--add")
-    deployment.run_steward_command("snapshot", write_export(tmp_path / "first.csv"))
-    deployment.run_steward_command("snapshot", write_export_with_bmi("first.csv", 0, 1))
+    deployment.run_steward_command("snapshot", write_export(tmp_path / "first.csv"), exit_code=2)
+    corrected_path = write_export_with_bmi("first.csv", 0, 1)
+    assert "cannot be kept" in deployment.run_steward_command("snapshot", corrected_path, exit_code=2)
+    deployment.run_steward_command("snapshot", corrected_path, "--replace")
     deployment.start_service()
     publish_graph(deployment)
     (edge,) = deployment.client.get_graph().document.edges
@@ -251,3 +254,16 @@ def test_running_copy_that_has_missed_charges_does_not_confirm_a_restored_ledger
     deployment.restore_cluster()
     wait_until(copy.get_exit_code)
     assert "spent rho is unknown" in deployment.run_steward_command("ledger", exit_code=1)
+
+
+def test_small_addition_in_an_old_directory_is_a_conflict_that_loses_no_records(deployment, tmp_path):
+    deployment.back_up_site()
+    deployment.run_steward_command("snapshot", write_export(tmp_path / "monday.csv", 10_000), "--add")
+    deployment.restore_site(restores_checkpoint=True)
+    deployment.run_steward_command(
+        "snapshot", export := write_export(tmp_path / "tuesday.csv", 20_000, 5), "--add"
+    )
+    assert "tuesday.csv" in deployment.run_steward_command("recover", "--yes")
+    deployment.run_steward_command("snapshot", export, "--add")
+    entries = SiteDirectory(deployment.site_path).read_newest_snapshot().cohorts
+    assert [entry.row_count for entry in entries] == [6000, 6000, 5]

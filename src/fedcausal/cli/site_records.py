@@ -1,5 +1,6 @@
 """The steward's commands about records: check, snapshot, replace and retract."""
 
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -99,7 +100,7 @@ def freeze_data(
             "--add keeps the snapshot and its dictionary, so it takes no --dictionary or --replace"
         )
     # A request would show the coordinator that patients were added.
-    if not add:
+    if not add or directory.read_config().newest_snapshot is None:
         site_recovery.catch_up_history(directory)
     if not may_shrink:
         site_recovery.catch_up_cohorts(directory)
@@ -117,7 +118,14 @@ def freeze_data(
     if not allows_absent_variables:
         export_checks.check_renamed_columns(directory, source)
     if add:
-        entry = snapshots.add_cohort(site_directory, source, mapping_path=mapping, is_trial=False)
+        add_cohort = partial(
+            snapshots.add_cohort, site_directory, source, mapping_path=mapping, is_trial=False
+        )
+        try:
+            entry = add_cohort(catch_up_history=partial(site_recovery.catch_up_history, directory))
+        except snapshots.OutdatedDirectoryError:
+            site_recovery.catch_up_cohorts(directory)
+            entry = add_cohort()
         return _report_addition(directory, entry)
     entry = snapshots.take_snapshot(
         site_directory, source, dictionary, mapping_path=mapping, may_shrink=may_shrink, is_trial=False
@@ -151,10 +159,8 @@ def _report_addition(directory: "SiteDirectory", entry: "CohortEntry | None") ->
     if entry is None:
         return print_line("The snapshot already lists these records, so they are not added twice.")
     site_output.print_entry(entry, directory.read_newest_snapshot().dictionary)
-    site_output.print_addition_status(build_forecast(directory), directory, entry)
-    config = directory.read_config()
-    is_sealed = config.export and entry in config.list_required_entries()
-    if not site_recovery.warn_about_recovery(directory) and is_sealed:
+    site_output.print_addition_status(forecast := build_forecast(directory), directory, entry)
+    if not site_recovery.warn_about_recovery(directory) and forecast.is_own_cohort(entry):
         site_recovery.publish_history(directory)
         _print_delivery(directory)
     return None

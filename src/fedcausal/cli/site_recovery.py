@@ -136,8 +136,8 @@ def confirm_spending(
     print_line(f"Confirmed. Unless the site is running: fedcausal site serve {site_directory}")
 
 
-def catch_up_history(directory: "SiteDirectory") -> None:
-    """Precedes a command, so that it continues from the latest decisions even in a restored backup."""
+def catch_up_history(directory: "SiteDirectory") -> bool:
+    """Precedes a command, so that it continues from the latest decisions. Return whether some were absent."""
     from fedcausal.site.service.replicated_history import synchronize_history
 
     earlier = directory.read_history()
@@ -145,8 +145,9 @@ def catch_up_history(directory: "SiteDirectory") -> None:
         synchronize_history(directory, OPTIONAL_STEP_TIMEOUT)
     except FedcausalError as error:
         print_warning(f"cannot check whether the coordinator has later commands than this directory: {error}")
-    if directory.read_history().has_decision_since(earlier):
+    if was_behind := directory.read_history().has_decision_since(earlier):
         print_warning("the directory lacked earlier commands of this site, and has caught up with them")
+    return was_behind
 
 
 def catch_up_cohorts(directory: "SiteDirectory") -> None:

@@ -34,6 +34,10 @@ class Forecast:
         table = self.config.table
         return quote_export(table, self.charges, get_epoch(self.today)) if table else None
 
+    def is_own_cohort(self, entry: CohortEntry) -> bool:
+        export = self.config.export
+        return export is not None and [entry] in map(export.list_entries, export.cohorts)
+
     def has_released_export(self) -> bool:
         """Return whether the current period has."""
         table = self.config.table

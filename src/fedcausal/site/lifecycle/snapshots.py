@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
@@ -14,6 +15,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.calendar_updates import build_forecast
 from fedcausal.site.lifecycle.cohort_recovery import recover_from_copy
 from fedcausal.site.lifecycle.export_checks import (
     check_frozen_records,
@@ -26,6 +28,7 @@ from fedcausal.site.lifecycle.export_checks import (
     open_intact_cohorts,
 )
 from fedcausal.site.lifecycle.state import CohortEntry, Snapshot, list_columns
+from fedcausal.site.lifecycle.transitions import apply_command
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.cohort_files import (
     IDENTIFIERS_FILE_NAME,
@@ -37,6 +40,10 @@ from fedcausal.site.storage.directory import SiteDirectory
 _STUDY_TIMEOUT = 30.0
 # An addition's values are compared with the full export and this many of the latest additions.
 _MAX_COMPARED_ADDITION_COUNT = 400
+
+
+class OutdatedDirectoryError(InputError):
+    """An export was checked against a manifest that the coordinator's copy has since replaced."""
 
 
 def fetch_dictionary(site_directory: Path, timeout: float = _STUDY_TIMEOUT) -> Dictionary:
@@ -84,12 +91,16 @@ def add_cohort(
     mapping_path: Path | None = None,
     is_known_disjoint: bool = False,
     is_trial: bool = True,
+    catch_up_history: Callable[[], bool] | None = None,
 ) -> CohortEntry | None:
     """Add patients who are in no entry of a snapshot. They are charged in parallel with the others.
 
     A patient in two cohorts would be charged for only one, so every cohort needs identifiers. Only a caller
     that generates the records itself may pass `is_known_disjoint` instead.
     Return the new entry, or None if the site has these records, so that a nightly job can be repeated.
+
+    `catch_up_history` is called only for an addition that the offer will show, because it sends a request.
+    If it returns True, the directory was behind, and OutdatedDirectoryError is raised.
     """
     directory = SiteDirectory(site_directory)
     with change_cohorts(directory):
@@ -126,7 +137,11 @@ def add_cohort(
             disjoint_names.update(other.directory_name for other in snapshot.cohorts)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
-        directory.commit_command(commands.Add(entry, disjoint_names, get_today(), directory.read_keys()))
+        command = commands.Add(entry, disjoint_names, get_today(), directory.read_keys())
+        forecast = build_forecast(directory, apply_command(config, command)) if catch_up_history else None
+        if catch_up_history and forecast and forecast.is_own_cohort(entry) and catch_up_history():
+            raise OutdatedDirectoryError("the directory lacked earlier commands; repeat this one")
+        directory.commit_command(command)
         return entry
 
 
