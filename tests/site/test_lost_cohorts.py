@@ -159,3 +159,18 @@ def test_wrong_first_export_can_be_replaced_on_a_new_disk(site, coordinator, tmp
     run_command("snapshot", site.path, tmp_path / "refresh.csv")
     run_command("snapshot", site.path, tmp_path / "first.csv", "--replace")
     assert pay_for_offer(site, coordinator).cohorts == paid_offer.cohorts[:1]
+
+
+def test_one_command_recovers_a_lost_disk(site, coordinator, tmp_path, paid_offer):
+    checkpoint_options, charges = ("--checkpoint", tmp_path / "checkpoint"), coordinator.all_charges
+    run_command("enrol", site.path, tmp_path / "invitation.json", *checkpoint_options)
+    shutil.copy(site.directory.secret_path, tmp_path / "secret")
+    shutil.rmtree(site.path)
+    options = ("--invitation", tmp_path / "invitation.json", *checkpoint_options)
+    with pytest.raises(InputError, match="pass --invitation and --secret"):
+        run_command("recover", site.path, *options)
+    assert not site.path.exists()
+    assert "up to date" in run_command("recover", site.path, *options, "--secret", tmp_path / "secret").output
+    assert pay_for_offer(site, coordinator) == paid_offer and coordinator.all_charges == charges
+    add_days(365)
+    assert not set(pay_for_offer(site, coordinator).cohorts) & set(paid_offer.cohorts)

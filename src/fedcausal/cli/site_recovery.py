@@ -34,23 +34,42 @@ def recover_site(
         typer.Argument(metavar="[EXPORT]...", help="Exports that have moved."),
     ] = None,
     mapping: MappingOption = None,
+    invitation: Annotated[
+        Path | None, typer.Option(help="After a disk loss: the site's invitation file.")
+    ] = None,
+    secret: Annotated[Path | None, typer.Option(help="After a disk loss: the backup of the secret.")] = None,
+    checkpoint: Annotated[Path | None, typer.Option(help="After a disk loss: the checkpoint file.")] = None,
     yes: YesOption = False,
 ) -> None:
     """Catch up after a disk loss or a restored backup, and freeze missing records again at no charge."""
     from fedcausal.ingest.mapping.mapping_file import get_mapping_path
     from fedcausal.site.lifecycle.cohort_recovery import ExportLocation, recover_cohorts
+    from fedcausal.site.lifecycle.enrolment import enrol_site
     from fedcausal.site.lifecycle.spending_confirmation import review_spending
-    from fedcausal.site.storage.directory import SiteDirectory
+    from fedcausal.site.storage.directory import SiteDirectory, read_secret
+    from fedcausal.transport.connection import read_credential
 
     def locate_export(path: Path) -> ExportLocation:
         return ExportLocation(path, mapping or next(filter(Path.exists, [get_mapping_path(path)]), None))
 
     directory = SiteDirectory(site_directory)
+    if invitation or secret or checkpoint or not directory.config_path.exists():
+        credential_path = invitation or directory.credential_path
+        if not (invitation or credential_path.exists()) or not (secret or directory.secret_path.exists()):
+            raise InputError(
+                f"{site_directory} lacks its credential or secret; pass --invitation and --secret"
+            )
+        enrol_site(
+            site_directory,
+            read_credential(credential_path),
+            read_secret(secret) if secret else None,
+            checkpoint,
+        )
     review = review_spending(directory, COORDINATOR_TIMEOUT)
     if directory.read_config().newest_snapshot is None and not directory.read_config().has_conflict:
         raise InputError(
             "neither a checkpoint nor the coordinator has a snapshot of this site under this secret. If "
-            "there was one, check --secret and --checkpoint of `fedcausal site enrol`, and compare "
+            "there was one, check --secret and --checkpoint, and compare "
             "`fedcausal site ledger` with your records. Otherwise run `fedcausal site snapshot`"
         )
     site_output.print_decisions(directory.read_history())
@@ -62,7 +81,7 @@ def recover_site(
         raise InputError(
             f"these exports are needed: {', '.join(map(site_output.describe_cohort, result.lost))}. Repeat "
             "this command with their present paths. If one is gone, run `fedcausal site snapshot` with an "
-            "export of all patients, which costs a refresh"
+            "export of all patients"
         )
     _discard_conflicting_snapshot(directory, yes)
     if directory.read_config().has_approval_conflict:
