@@ -1,13 +1,13 @@
 # Epochs: five years of nightly graphs on one budget
 
-The cores are in `experiments/epochs/`, and their tests in `tests/experiments/epochs/`. They change answers, so they enter the product with
-answer version 4. **No running site or coordinator uses them yet.**
+Epochs entered the product with answer version 4. The site's part is in `site/lifecycle/` and `privacy/prices.py`, and the coordinator's in `coordinator/searches/steps.py`.
+A prototype came first; commit 82b404f has it in `experiments/epochs/`.
 
 ## Problem
 
-With quarterly corrections, the default budget ends after a year. Nightly searches ask adaptive row-level queries, which used up one
-site's quota in 12 nights; the graph then depends on earlier searches. Each site failure gives a new roster, whose new queries all other sites
-pay for. Pools, merges, quotas and the noise floor take 1,635 lines, and infer refreshes and recoveries from the ledger and the clock.
+With quarterly corrections, the default budget of release 0.7.0 ended after a year. Nightly searches asked adaptive row-level queries, which used up one
+site's quota in 12 nights; the graph then depended on earlier searches. Each site failure gave a new roster, whose new queries all other sites
+paid for. Pools, merges, quotas and the noise floor took 1,635 lines, and inferred refreshes and recoveries from the ledger and the clock.
 
 ## Design
 
@@ -17,7 +17,7 @@ pay for. Pools, merges, quotas and the noise floor take 1,635 lines, and infer r
 | Period | One, two or four epochs, by the site's size. Each includes one full export |
 | Export | A full export in service, with the patients who were added to it |
 | Cohort | The full export, or a sealed group of additions. Those of one export are disjoint |
-| Round | One of schedule, count, marginals, moments, families and follow-up |
+| Round | One of schedule, count, marginals, moments, profiles, families and follow-up |
 | Price | A rho and a floor share. One floor is the precision 1 / m² on a count, where m is `min_record_count` |
 | Reservation | The price, epoch and ledger index with which an export entered service |
 
@@ -34,8 +34,8 @@ Three rules replace the earlier mechanisms.
 |---|---|
 | 62.5% | One export in each period |
 | 12.5%, and every unused period | Corrections within a period |
-| 10% | Fitted effects, in equal allowances for each period's exports |
-| 15% | Populations and further studies, at a price that the steward confirms |
+| 10% | Fitted effects, in equal allowances for each calendar year's exports: rho 0.02 and a floor share of 0.1 by default |
+| 15% | Kept for populations and further studies, which no command offers yet |
 
 | Default for a noisy count of | Period | Rho of an export | Floor share | Corrections |
 |---|---|---|---|---|
@@ -44,19 +44,25 @@ Three rules replace the earlier mechanisms.
 | Less | A year | 0.125 | 0.625 | 1 |
 | `fedcausal run` | | 0.125 | 0.9 | |
 
-The rounds take 0.5%, 0.5%, 9%, 40%, 35% and 15% of both parts of the price. The last three shares are a guess until the family method has
-been tuned. `calendar_report.py` has what `site approve` prints.
+`privacy/round_prices.py` divides a price among the rounds. `site/calendar_report.py` has what `site approve` prints. Periods are aligned with calendar years, so a yearly site that
+starts after March has six periods at 0.104. A table that is built again keeps its end date.
 
 ### A site
 
-- `Refresh` makes an export wait. It enters service as soon as its period has no released export, or at once by `Replace`, at the price of
-  `quote_export`. No quote takes the budget of a later period. An export that answered nothing costs 5% of its price.
+The manifest is part of [the steward's history](site-history.md), and `apply_command` is its one transition function. **The steward's commands only record decisions. Only `AdvanceDate` reads the ledger.**
+The service commits it each day and after each decision, between its own charges. A command prints a forecast, which is that same transition on the local ledger, not stored.
+
+- `Refresh` makes an export wait. `AdvanceDate` starts it as soon as its period has no released export. After `Replace` it starts at once, at the lower of `quote_export` and the confirmed price.
+  No quote takes the budget of a later period. An export that answered nothing costs 5% of its price.
 - `Add` seals a cohort at once if the addition's noisy count is an eighth of the records in service. On the 1st, 11th and 21st of each month the
   site counts the other additions, even if there are none, and seals them if they reach a sixteenth. A new epoch seals any group above the count gate.
-  The offer says nothing about waiting additions.
+  The offer says nothing about waiting additions, and the site serves without their files.
+- A small `Add` is a *deferred* history entry: it is uploaded with the next other entry, at the latest the next day's `AdvanceDate`. The padding is random, and has room for 64 additions and two more for each day.
 - `Retract` removes a full export, or the cohort of an addition, from the offer. No earlier export returns in its place.
-- `Recover` swaps in another frozen copy with the same digest. The manifest is part of the steward's history, so nothing is inferred.
-- `Approve` adds a dictionary to the approved ones. A site that lacks a new variable keeps its cohort ids, and pays nothing.
+- `Approve` adds the study's dictionary to the approved ones. A site that lacks a new variable keeps its cohort ids, and pays nothing. If it leaves the site without an export, it carries a replacement price.
+- Recovery is no command. A lost entry is frozen again under its old name, if the digests match.
+- The migration is a conversion without the ledger: the newest snapshot becomes the waiting one, and the first `AdvanceDate` does the rest.
+- `runtime/calendar_clock.py` is the one source of the date. A simulation names a file in the environment, which no message can reach.
 
 ### The coordinator
 
@@ -160,19 +166,11 @@ It also found plans that took a family answer down to a deviation of 6.3, by spl
 
 ## Five simulated years
 
-`python -m experiments.epochs.simulation.five_years --sites 40 --seeds 101 102 103` drives the cores with nightly additions, quarterly corrections of which a
-tenth are late, 2% hourly failures of 1 to 6 hours, a late joiner, a withdrawal, a retraction, a population, a new variable, and a coordinator that asks for all that it can get.
-It computes counts, and no other answer or graph.
+`python -m testbed.epochs.five_years --sites 40 --seeds 201 202 203` drives the product's transitions, authorization and collection steps with nightly additions, quarterly corrections of which a
+tenth are late, 2% hourly failures of 1 to 6 hours, a late joiner, a withdrawal, a retraction, a new variable, and a coordinator that asks for all that it can get.
+It runs in one process, and computes counts but no other answer or graph.
 
-| Seed | 101 | 102 | 103 |
-|---|---|---|---|
-| Nights with a complete roster, of 1,826 | 1,826 | 1,826 | 1,826 |
-| Hours paused without a quorum | 1 | 1 | 4 |
-| Roster versions; plans | 157; 18 | 180; 16 | 157; 19 |
-| Most cohorts in a roster | 81 | 82 | 80 |
-| Longest wait of an added patient, in nights | 107 | 106 | 106 |
-| Most rho of a patient | 0.881 | 0.881 | 0.881 |
-| Most floors of a patient in an epoch; in all | 0.81; 4.41 | 0.81; 4.41 | 0.81; 4.41 |
+SIMULATION_TABLE
 
 Each night it asserts that a pause has no quorum, that every pinned answer is stored, that no patient is in two cohorts, and that a repeat needs no site.
 `test_five_years.py` also shows that hostile requests change no roster, and that other sites' failures change no charge of a site that stays up.
@@ -184,7 +182,7 @@ They need the family method on the running cluster.
 
 ### What the price and the floor cost
 
-`python -m experiments.epochs.simulation.price_accuracy --rows ROWS --seeds 1 2`: the method of release 0.6.0 on the development generator, with 120 variables and 8 sites.
+`python -m experiments.epochs.simulation.price_accuracy --rows ROWS --seeds 1 2`, at commit 82b404f: the method of release 0.6.0 on the development generator, with 120 variables and 8 sites.
 Cells are the means of two seeds for clear edges that are `adjacent` (of about 335), right marks, and clear edges that are `separated`.
 
 | Rho | Floor | 250,000 rows a site | 1 million |
@@ -197,8 +195,7 @@ Cells are the means of two seeds for clear edges that are `adjacent` (of about 3
 | 0.125 | The same, with `limit_tied_features` | 152.5; 69; 6 | 170.5; 142; 3.5 |
 | 0.03125 | The same, with `limit_tied_features` | 130.5; 33; 13.5 | 166.5; 121.5; 3.5 |
 
-- The family query is limited by the floor, not by rho: halving its rho raised its noise by under 10%, and doubling its floor share lowered it by 25%. **Try separate columns in `ROUND_SHARES`,**
-  with more floor for the families and more rho for the moments, before answer version 4 fixes them. What that costs the moments has not been measured.
+- The family query is limited by the floor, not by rho: halving its rho raised its noise by under 10%, and doubling its floor share lowered it by 25%. `ROUND_SHARES` therefore has a column for each.
 - The quarterly price alone costs a site of a million rows 5% of the edges and 30% of the marks. An earlier study had found no loss at 0.05. We keep it as the default there,
   because the first user corrects quarterly; `refresh_interval` buys the marks back. At 250,000 rows it costs 43% of the marks, so such sites refresh yearly.
 - The cumulative floor alone costs 7% to 9% of the edges. Multiplying `max_jump` by 0.74 recovers all of that at a million rows, and under half at 250,000.
@@ -221,6 +218,11 @@ These were compared by arithmetic, and not built.
 | A charge for each addition's count | The replicated ledger would show every `Add` |
 | A sum of the additions' own noisy counts | Its variance shows how many additions there were |
 | A floor for each pair of variables | Not needed for the rounds. **It is the next step for fits:** a quarter's whole allowance leaves a deviation of 63 on a cell, and four fits 126 each, although fits of different pairs barely overlap |
+| Every command reads the ledger and may start an export, as in the prototype | It needs a lock between the command and the service's charges, and a command without the ledger must fail or guess. A second `approve` before the first start would also cost 5% of an export |
+| A map of studies in the state, as in the prototype | No command creates a second study. Its account and `Reservation.study` remain |
+| Periods aligned with the consortium's first epoch | It saves a site up to a sixth of its price, but the coordinator would supply an input of the calendar |
+| Keep the previous export's files | A refresh must delete corrected and removed records, and that export's file is often overwritten. Only its stored answers serve |
+| Pad the history to 2,000 additions | Each site would upload 0.6 to 1.3 MB every night |
 
 ### Wrong guesses
 
@@ -230,109 +232,27 @@ These were compared by arithmetic, and not built.
   and only the full export keeps the old one.
 - **The moments already keep their own floor.** They take a continuous variable's `count_unit` as 0. With two or three values, or mostly zeros, a cell had up to 9 times their share at m = 10,
   and 26 times at 50. The jump between neighbouring quantiles was no remedy: it gave normal variables a unit of 14 to 39, and still allowed 3 times the share for a value of 3% of the records. The largest
-  jump from a tied value holds, but at 40 to 82 it would raise the noise of every sum. `count_units.py` therefore scales such a variable down to `max_jump`, like a discrete one.
+  jump from a tied value holds, but at 40 to 82 it would raise the noise of every sum. Such a variable is therefore scaled down to `max_jump`, like a discrete one.
 - **A family's sums depend on a cell only through products of its features.** Steep logistic families, two for each of 115 responses, gave one cell of five variables with a deviation of 5.8 at the yearly price,
   where their share requires 17.9. The family query's bound now covers coefficients, and the same plan gives 1,032. A fit at coefficients that the coordinator chooses needs that bound too.
 - **400 additions are enough.** The simulation stopped at a yearly site with a late refresh. The limit is now 2,000.
 - **A waiting export is current when it starts.** Its additions waited for a second epoch, 182 nights in all. An export now counts its additions when it starts.
 - **One floor share can cover totals too.** The marginals would have had an eighth of today's rho, and their gate would have nearly tripled. Step 5 of claim 3 leaves them two thirds.
-- **The new code would be a fraction of the old.** Dates, prices, quotes, accounting, additions, the floor and authorization take about 620 lines, against 1,635. With the
-  life cycle, the coordinator, the report and the migration, which also replace parts of other files, the cores have about 1,470.
+- **`site/` would be much smaller.** It went from 5,988 to about 5,850 lines. Pools, merges, the floor's bookkeeping and the matching of repeats are gone, but the manifest, the quotes, the calendar and one more
+  earlier format are new. The coordinator's and the mechanism's parts are not in that count.
+- **A site without its records need not advance its calendar.** An export that was lost for good could then never be replaced.
+- **The previous export is the replaced one.** The simulation found a cohort in it that had been sealed while the service was down, and never offered. It now keeps only cohorts that answered a plan.
+- **`--add` can always skip the coordinator.** In a directory from a backup, a large addition then forked the history. It now catches up first, since the offer shows it anyway. A small one still forks, and `site recover` resolves that.
 
-## The open bugs
+## Limits
 
-"Gone" means by construction, in the cores. Each old test needs its replacement on real processes before it is deleted.
+- A change of equipment *within* a full export or one sealed group can still give a false edge. Between cohorts it is a stratum, because none is ever merged.
+- A sealed group has the full price, but its own noise, so added records get their full weight only with the next export. A full export every 14 nights would have rho 0.005.
+- A site that loses its disk and its checkpoint loses the small additions since its last daily upload.
+- After a disk loss, a sealed group returns without the steward only if the file of each of its additions is unchanged. That does not show whether an addition was empty, but it can show that one was made.
+- A correction in the quarter of the wrong export has at most 0.275 of the floor at the yearly price, and a second one has none. A restriction of the variables is such a correction.
 
-| Expected failure today | Verdict | Replacement |
-|---|---|---|
-| `test_graph_does_not_depend_on_the_queries_of_earlier_searches` | Gone | `test_other_requests_change_no_roster`, `test_repeat_needs_no_site` |
-| `test_exploratory_query_cannot_be_relabelled_as_official` | Gone: a request has no kind. A dishonest coordinator still chooses the one plan | `test_random_commands_clock_errors_and_hostile_requests_keep_every_guarantee` |
-| `test_refused_table_of_a_separated_pair_leaves_no_edge_unresolved`, `test_search_of_20_variables_with_rare_shared_causes_skips_no_table`, `test_small_site_answers_the_tables_that_a_large_one_does`, `test_search_of_mostly_zero_variables_skips_no_regression`, `test_exploratory_search_after_an_official_search_skips_no_test` | Gone: no reserved round is refused | The same test and the simulation fail at any refusal but the gate's. Keep their data as accuracy cases |
-| `test_table_equals_one_that_an_earlier_release_charged`, `test_unknown_tables_of_an_earlier_release_exclude_no_table_of_other_variables` | Gone: an old charge is only a rho | `test_stored_site_keeps_its_charges_and_releases_its_records_again` |
-| `test_two_releases_do_not_differ_by_three_records`, `test_offer_does_not_show_that_one_patient_was_added` | Gone, if the history is uploaded as in part B below | `test_offers_and_ledger_do_not_show_a_few_added_patients` |
-| `test_searches_before_the_first_addition_prevent_no_merge` | Gone: there are no merges | `test_corrections_take_no_budget_of_a_later_epoch` |
-| `test_service_that_runs_during_a_recovery_does_not_show_the_empty_additions`, `test_empty_export_that_is_written_again_during_a_recovery_counts_once`, `test_addition_from_before_a_new_variable_is_recovered_on_a_new_disk`, `test_refresh_waits_on_a_new_disk_before_the_approval` | Gone | `test_recovery_from_the_manifest_changes_neither_offer_nor_ledger` |
-| `test_new_addition_after_a_dropped_one_costs_no_refresh` | Gone | `test_addition_after_a_retracted_one_costs_no_refresh` |
-| `test_moments_and_tables_together_keep_the_noise_floor`, `test_regressions_of_a_variable_with_three_values_keep_the_noise_floor`, `test_regressions_of_a_mostly_zero_variable_keep_a_higher_noise_floor` | Gone for the summaries: the shares add up. **For families it depends on their `count_unit`** | `test_summaries_stay_within_their_share_of_the_floor`, `test_continuous_variables_with_few_values_stay_within_the_floor` |
-| `test_near_copies_of_a_variable_do_not_evade_the_floor` | The nested tables are gone. **Copies within one answer are not** | Keep it as an expected failure, on the moments |
-| `test_cell_of_three_records_is_not_released` | Gone with the tables. A cell that follows from sums has the floor, and no gate | The floor's tests |
-| `test_change_of_equipment_within_a_cohort_gives_no_false_edge` | No cohort is merged. **A change within a full export or one sealed group remains,** which is what this test has | Keep it |
-| `test_added_records_have_the_precision_of_a_snapshot_within_the_interval` | **Not gone.** A sealed group has the full price, but its own noise. The test needs a full export every 14 nights: 130 at rho 0.005 each. Added records get their full weight with the next export | `test_slow_additions_count_with_the_next_epoch`, and the simulation's longest wait |
-| Timing shows a cohort's size (no test) | **Not gone in the cores,** which have no clock | Part B below |
+## Tests
 
-## Landing plan
-
-Paths are under `src/fedcausal/`. One person does step 0. Parts A to E then share no file.
-
-### Step 0: move the cores, and change the records
-
-| From `experiments/epochs/` | To |
-|---|---|
-| `dates.py`, `plans.py`, `Price` and `Round` | `protocol/epochs.py`, `protocol/plans.py` |
-| `prices.py`, `accounting.py` | `privacy/prices.py`, `privacy/reservations.py` |
-| `noise_floor.py` | `floor_share` becomes a parameter of `DiscreteGaussianMechanism`, and a property of `Mechanism` |
-| `state.py`, `commands.py`, `transitions.py`, `additions.py`, `quotes.py`, `migration.py` | `site/lifecycle/`, merged into the files of the same names |
-| `offers.py`, `authorization.py` | `site/publication/`, with the two records in `api/site_messages.py` |
-| `collection.py` | `coordinator/searches/steps.py` |
-| `calendar_report.py`; `simulation/` | `site/`; `testbed/epochs/` |
-
-Extend the existing records; the cores' `Offer`, `Roster` and `Charge` only list what is new. `NoisePlan` gains `floor_share`, `RosterCohort` its `query_ids`, and `Roster` its `plan`, each omitted
-at its default so that stored roster versions stay. `LedgerEntry` gains `reservation`, and a purpose and floor share for each charge, under a new format version that earlier releases refuse. It also lists the
-family query, as it lists row-level queries today, so that a restored coordinator can request a paid answer. `derive_cohort_id` becomes `SiteKeys.describe_cohort`.
-
-### A. Queries and the mechanism
-
-- `QueryKind` names its round, in place of `quota_class`, `compute_rho` and `compute_count_precision`. Its rho and floor share come from `get_round_price`. `RHO_SHARES` goes. The count passes a `count_unit` of 0.
-- In `queries/features.py`, derive `max_jump` from the price and m. Move `limit_tied_features` there, and apply it to every continuous map.
-- Extend `measure_information` to every kind.
-- With under 30 variables the floor, not rho, sets the marginals' noise: at least 35 for `run`, and 84 quarterly. Tests on small studies will see higher gates.
-- Delete `privacy/{count_precision,query_history,quotas}.py`, `site/publication/noise_floor.py`, `queries/row_level/`, and `Budget` and `Accountant` once the migration has its own copy of the old records.
-  Fitted effects still need `queries/regression/`.
-- Tests: `tests/privacy/test_count_precision.py` goes. `tests/site/test_noise_floor.py` is replaced as above. `test_accounting.py` keeps its comparison with OpenDP and with a sum for each patient.
-
-### B. The site's service
-
-- `site/publication/release.py` calls `authorize_request` for each query and prerequisite, under the ledger's lock and again after a lost compare-and-swap. `charge_counts` becomes `authorize_offers`.
-  If that refuses, the site sends an empty offer. `site/publication/offer.py` calls `build_offer`.
-- `privacy/ledger.py` keeps a list of charges. Entries of earlier formats, **and all entries under another key,** go through `convert_ledger`.
-- The service applies `AdvanceDate` daily. It uploads the history when the offer changes, and once each night regardless, which `site/storage/sealed_history.py` then pads to a size that ignores the number of additions and history entries. A small `Add` must cause no request.
-  Until the nightly upload, only the site directory and the checkpoint have it.
-- A sealed cohort is a `ConcatenatedTable` with the full export's variables. Open an entry's file only while reading it.
-- For timing: compute the first three rounds on approval, and release a family answer at the next multiple of a duration that follows from the noisy count and the query.
-- Delete `site/publication/{release_plan,release_schedule}.py`.
-- Tests: `test_release_plan.py`, `test_release_schedule.py` and `test_answers_across_releases.py` go. `test_budget.py`, `test_rejected_counts.py`, `test_long_search.py`, `test_privacy_audit.py` and
-  `test_open_privacy_limits.py` keep their promises under the new rounds.
-
-### C. The steward's commands
-
-- `Approval` keeps `allows_evidence_bundles`, which the cores and `convert_config` do not touch.
-- Without `--replace`, a repeat of the export in service passes its additions in `Refresh`. With it, they are retracted.
-- `SiteState.table` and the size count join the history's section `approval`, and the exports join `records`. `Refresh` replaces `ReplaceSnapshot` and `DeferSnapshot`, `Add` extends `AddCohort`, and
-  `Recover` is `RenewCohort`; `cohort_recovery.py` needs no command. The conflict fields stay, and still stop every release. `LowerBudget` lowers `table.options.lifetime_rho`.
-- A command that can start an export reads the caught-up ledger, and commits under its lock. Otherwise an export that counted as unreleased could still be charged.
-- `site/lifecycle/snapshots.py` keeps freezing and the identifier checks. **`Add` must be checked against every entry of both the export and the waiting snapshot, retracted ones included.**
-  Delete its matching of repeats and charged additions, and `equal_cohorts.py`, `frozen_cohorts.py` and `unlisted_additions.py`.
-- `cli/site.py` gains `retract`, `replace`, `--years` and `--refresh-interval`. `approve` and `check` print the calendar. `--search-rho` sets `export_rho`; `--planned-refreshes` and `--exploratory-fraction` go.
-- The changelog needs three upgrade notes. A second refresh in a period waits, unless `site replace` follows. A refresh in an epoch's first 14 days, with its additions, can wait for the other sites.
-  The upgrade takes the first period's export, so a site whose budget is spent releases nothing.
-- Tests: `test_waiting_refresh.py`, `test_kept_additions.py`, `test_empty_additions.py`, `test_repeated_*.py`, `test_lost_cohorts.py` and `test_cohort_identity.py` lose the cases about inference.
-  Those about a known patient, lost records or a second charge need a version on the real commands.
-
-### D. The coordinator
-
-- The state gains the committed plan, with each query as a segment, and a proposed dictionary. One new command commits a plan by compare-and-swap. Publishing an official graph puts its dictionary into service.
-  Keep the answers of every plan's sources and of offered previous exports.
-- `coordinator/searches/run.py` loops over `decide_step`. `enrolment.py` builds the `SiteView`s and keeps the exclusions that the core lacks, such as `revoked`. `collection.py` keeps the timeouts.
-  `DeriveRound` is a worker task. **Pass the official quorum to `decide_step`,** and check a search's own only on the resulting roster.
-- Delete the answer collection in `attempt.py`, the quotas in `costs.py` and `collection.py`, the renewal of merged sites, `discovery/availability.py`, `discovery/row_level/` and `independence/row_level/`.
-  Stored graphs keep `skipped_tests`.
-- Tests: `tests/coordinator/test_quotas.py` goes. `test_roster_life_cycle.py`, `test_quorum_history.py` and `test_search_resumption.py` get the cases of `test_collection.py`, with a leader failure at each step.
-
-### E. Evidence, reference and checks
-
-- A graph states each site's `sealed_on` and the outside contributors, in place of the waiting records.
-- `reference` and `verify` derive each `PlanRound` again from its sources, or say that a source is withheld. `run` and `reference` use `is_one_off`. Delete `simulation/added_cohorts.py`.
-- In the repository's `checker/promises/`, `quotas.py` becomes "each round is charged once", `budget.py` adds the floors, and `records.py` gets the new waits.
-- `benchmarks/nightly_cluster.py` takes the simulation's schedule, with a simulated date, for the three figures that are not shown. `benchmarks/continual_release.py` and `experiments/release_designs.py`
-  import the deleted schedule.
-- Rewrite the budget and the floor in `docs/privacy.md`, new data and recovery in `docs/stewards.md`, and quotas in `docs/rosters.md`.
+`tests/site/lifecycle/` runs the state machines in memory, with the five years and the migration of every stored format. `tests/site/test_calendar_commands.py` and `test_empty_additions.py` run the
+steward's commands and the service under a simulated date, and `test_rolled_back_site.py` runs them with a replica, as processes.

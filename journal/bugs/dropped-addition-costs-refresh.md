@@ -1,4 +1,4 @@
-# After `--replace` has dropped an addition, the next one costs a refresh: open
+# After `--replace` has dropped an addition, the next one cost a refresh
 
 **Found by** a review of the code, by a model.
 
@@ -14,4 +14,6 @@
 | Keep the dropped identifiers | It fails for a corrected export, without identifiers, and after a disk loss |
 | Charge each later addition what the absent ones have paid | It is sound, but ends the disjointness that the ledger's format states, and that keeps a clone's cohorts apart |
 
-**Test.** `test_new_addition_after_a_dropped_one_costs_no_refresh` in `tests/site/test_kept_additions.py`, an expected failure.
+**Fix.** With [epochs](../epochs.md), a dropped addition is retracted: the manifest keeps its entry and its identifiers, and `--add` refuses its patients until the next full export. So later additions stay disjoint under the same index.
+
+**Test.** `test_new_addition_after_a_dropped_one_costs_no_refresh` in `tests/site/test_calendar_commands.py`.

@@ -6,9 +6,9 @@
 
 **Cause.** The site restores empty additions from the ledger, and takes a file that was written since the recovery began for a new one.
 
-**Why it stays.** The site has the same inputs if the steward repeats an empty night as if the steward omits it and the next night is empty: the ledger names no file, and the file has no record.
+**Why no rule could tell.** The site has the same inputs if the steward repeats an empty night as if the steward omits it and the next night is empty: the ledger names no file, and the file has no record.
 Taking it for a repeat would show whether a new night had a patient, which is the earlier bug and follows from the documented steps. The steward can avoid this one by omitting empty exports.
 
-**Test.** `test_empty_export_that_is_written_again_during_a_recovery_counts_once` in `tests/site/test_empty_additions.py`, an expected failure.
+**Fix.** With [epochs](../epochs.md), neither the offer nor the ledger shows a waiting addition, so a second empty one is invisible.
 
-**Since 0.7.0,** [the site's history](../site-history.md) replaces this mechanism. The cases above are fixed, apart from the limits that it lists.
+**Tests.** `tests/site/test_empty_additions.py`.

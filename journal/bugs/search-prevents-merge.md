@@ -20,8 +20,6 @@ reach a third within 98 nights at their present rate lowers its quotas by the me
 quota for little more than one search's row-level queries, and a tenth of the exploratory one. Reserving at every site was rejected, since most never grow by a third. With seed 6002 all 10 sites now merge. The first test is skipped on night 8 instead of 22, 6.1 instead of 1.4 of 310 pairs differ from a search without
 quotas, and the mean recall of `adjacent` edges over 120 nights is unchanged (0.38).
 
-**Open.** Searches can use the quota before the first pool is released, or before the growth begins.
+**Since [epochs](../epochs.md),** there are no merges or quotas. No search takes budget from an addition or from the next full export.
 
-**Tests.** `test_searches_that_use_every_quota_prevent_no_merge`. The open cases are expected failures: `test_searches_before_the_first_addition_prevent_no_merge`, and one in `tests/site/test_release_schedule.py`.
-
-**Since [epochs](../epochs.md).** There are no merges, and no request uses a later export's budget (`test_no_request_uses_the_budget_of_a_later_year`).
+**Tests.** `test_additions_after_a_full_search_stay_separate_cohorts_at_the_full_price` and `test_corrections_take_no_budget_of_a_later_period` in `tests/site/test_calendar_commands.py`.

@@ -151,7 +151,7 @@ def test_export_without_records_is_no_snapshot(site, tmp_path):
     empty_export = write_export(tmp_path / "empty.csv", row_count=0)
     with pytest.raises(InputError, match="has no records"):
         run_command("snapshot", site.path, empty_export)
-    assert site.directory.read_config().snapshot is None
+    assert site.directory.read_config().newest_snapshot is None
 
 
 @pytest.mark.parametrize("suffix", FORMATS)

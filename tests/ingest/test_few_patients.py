@@ -50,7 +50,7 @@ def test_snapshot_command_freezes_no_visits_of_five_patients(site, tmp_path):
     pq.write_table(pa.table(columns), tmp_path / "visits.parquet")
     with pytest.raises(DataError, match="5 patients"):
         run_command("snapshot", site.path, tmp_path / "visits.parquet", "--one-row-per-patient")
-    assert site.directory.read_config().snapshot is None
+    assert site.directory.read_config().newest_snapshot is None
 
 
 def test_visits_of_many_patients_are_refused(tmp_path):
@@ -82,7 +82,7 @@ def test_identifiers_expose_the_differing_rows_of_one_patient(site, tmp_path):
         freeze_visits('patient_id = "key"', key=rows % 5)
     with pytest.raises(DataError, match="identify the same patient"):
         freeze_visits("", "--one-row-per-patient", mrn=rows % 5)
-    assert site.directory.read_config().snapshot is None
+    assert site.directory.read_config().newest_snapshot is None
     assert "10,000 records" in freeze_visits('patient_id = "key"', key=rows)
 
 

@@ -47,7 +47,7 @@ def open_query(connection, condition="true"):
 def test_query_gives_the_snapshot_and_the_identifiers_of_its_export(site, database, tmp_path):
     query, export = open_query(database), open_source(tmp_path / "export.csv", DICTIONARY)
     take_snapshot(site.path, query, DICTIONARY, is_trial=False)
-    (entry,) = site.directory.read_snapshot().cohorts
+    (entry,) = site.directory.read_newest_snapshot().cohorts
     assert (entry.content_digest, entry.export_path) == (compute_content_digest(export), "sqlite:patients")
     assert entry.has_identifiers
     assert np.array_equal(hash_identifiers(query, b"key"), hash_identifiers(export, b"key"))
@@ -66,7 +66,7 @@ def test_query_is_checked_like_an_export(site, database, change, expected_messag
     database.execute(f"update patients set {change}")
     with pytest.raises(InputError, match=expected_message):
         take_snapshot(site.path, open_query(database), DICTIONARY)
-    assert site.directory.read_config().snapshot is None
+    assert site.directory.read_config().newest_snapshot is None
 
 
 def test_query_adds_no_known_patient(site, database):

@@ -89,6 +89,8 @@ class Add:
     disjoint_names: Collection[str]
     today: date
     keys: SiteKeys
+    # The next offer will show the addition, so its upload is not deferred even if no export is in service.
+    is_public: bool = False
 
 
 @dataclass(frozen=True)

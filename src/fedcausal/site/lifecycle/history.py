@@ -41,7 +41,7 @@ class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         # An AdvanceDate that seals no cohort can be lost in a merge, because the next one repeats its effect.
         if (has_sealed := cohorts[0] != cohorts[1]) and not sections:
             sections = ("records",)
-        is_deferred = isinstance(command, Add) and not has_sealed
+        is_deferred = isinstance(command, Add) and not (has_sealed or command.is_public)
         entry = HistoryEntry(entry_id, type(command).__name__, created_at, sections, is_deferred)
         return History(config, (*self.entries, entry))
 

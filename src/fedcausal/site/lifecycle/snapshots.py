@@ -1,5 +1,6 @@
 """Freezes the steward's files into a new snapshot, or into a cohort added to the current one."""
 
+import dataclasses
 import secrets
 import time
 from collections.abc import Callable
@@ -27,7 +28,7 @@ from fedcausal.site.lifecycle.export_checks import (
     keep_additions,
     open_intact_cohorts,
 )
-from fedcausal.site.lifecycle.state import CohortEntry, Snapshot, list_columns
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns
 from fedcausal.site.lifecycle.transitions import apply_command
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.cohort_files import (
@@ -138,11 +139,16 @@ def add_cohort(
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
         command = commands.Add(entry, disjoint_names, get_today(), directory.read_keys())
-        forecast = build_forecast(directory, apply_command(config, command)) if catch_up_history else None
-        if catch_up_history and forecast and forecast.is_own_cohort(entry) and catch_up_history():
-            raise OutdatedDirectoryError("the directory lacked earlier commands; repeat this one")
+        if catch_up_history and _is_offered_next(directory, config, command):
+            if catch_up_history():
+                raise OutdatedDirectoryError("the directory lacked earlier commands; repeat this one")
+            command = dataclasses.replace(command, is_public=True)
         directory.commit_command(command)
         return entry
+
+
+def _is_offered_next(directory: SiteDirectory, config: SiteConfig, command: commands.Add) -> bool:
+    return build_forecast(directory, apply_command(config, command)).is_own_cohort(command.entry)
 
 
 def _freeze_entry(
