@@ -118,4 +118,4 @@ def test_added_records_have_the_precision_of_a_snapshot_within_the_interval(site
     list_sealing_dates(site, 10_000, 42)
     prices = list_prices(site)
     precision = sum(price.rho * site.count_patients(cohort_id) ** 2 for cohort_id, price in prices.items())
-    assert precision >= 0.9 * site.config.table.export_rho * (site.patient_count - 14 * 10_000) ** 2
+    assert precision >= site.config.table.export_rho * (site.patient_count - 14 * 10_000) ** 2
