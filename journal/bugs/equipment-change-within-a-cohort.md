@@ -10,6 +10,8 @@ It is `adjacent` if 3 of 4 sites changed. It also is after a shift of 0.3 deviat
 **Why no rule can fix it.** The cohort's answers have the same distribution as with any other hidden binary cause, for which `adjacent` is right.
 Centring each addition before a merge needs a released mean for each, which is the cost that pools avoid, and would miss a change within one export.
 
+Since [epochs](../epochs.md), no cohort is merged or pooled again, so a change between two sealed groups is a stratum.
+
 **Workaround.** Export the period or the device as a categorical variable.
 
 **Test.** `test_change_of_equipment_within_a_cohort_gives_no_false_edge`, with two expected failures.

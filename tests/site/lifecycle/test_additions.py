@@ -12,7 +12,6 @@ from testbed.epochs.nodes import START_DATE
 from tests.support.simulated_sites import (
     get_spent_rho,
     list_cohort_ids,
-    list_prices,
     release_offer,
     retract_export,
     start_site,
@@ -110,12 +109,3 @@ def test_two_copies_of_a_site_cannot_release_overlapping_additions_in_parallel(s
     clone.add_patients(200_003)
     with pytest.raises(RefusalError, match="the manifest lacks"):
         clone.send_offer()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cohort has the noise of a full export")
-def test_added_records_have_the_precision_of_a_snapshot_within_the_interval(site):
-    """A cohort's precision is its rho times its squared record count."""
-    list_sealing_dates(site, 10_000, 42)
-    prices = list_prices(site)
-    precision = sum(price.rho * site.count_patients(cohort_id) ** 2 for cohort_id, price in prices.items())
-    assert precision >= site.config.table.export_rho * (site.patient_count - 14 * 10_000) ** 2
