@@ -59,6 +59,8 @@ Sizes and times for a dictionary of 300 variables, of which the site has 120 (me
 
 The last two rows show why compression needs the padding.
 
+Since [epochs](epochs.md), the padding no longer shows the number of additions, and a small `--add` is uploaded only with the next day's entry. The table is from before that change.
+
 ## Options that were not built
 
 | Option | Why not |

@@ -221,3 +221,10 @@ def test_export_of_another_secret_or_answer_version_is_not_offered_under_its_ids
     assert list_cohort_ids(site)[0] not in {
         item.cohort_id for item in site.charges if item.purpose == "count"
     }
+
+
+def test_correction_that_has_answered_nothing_stays_in_service_under_a_lowered_budget(site):
+    site.refresh_export(1)
+    price = site.replace_export()
+    site.apply_command(commands.LowerBudget(0.1))
+    assert list_cohort_ids(site) and site.config.export.reservation.price.rho < price.rho

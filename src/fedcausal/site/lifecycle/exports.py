@@ -72,7 +72,10 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
     export = config.export
     if export and export.reservation not in list_released_reservations(command.charges):
         # An export that has answered nothing starts again, at the price of the new table.
-        config = replace(config, export=None, waiting_snapshot=config.newest_snapshot)
+        if config.waiting_snapshot is None:
+            price = export.reservation.price
+            config = replace(config, waiting_snapshot=export.valid_snapshot, replacement_price=price)
+        config = replace(config, export=None)
     if config.size_charge is None:
         snapshot = config.newest_snapshot
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
