@@ -12,7 +12,7 @@ from fedcausal.discovery.checks.nonadditive import check_product_factors, check_
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
-from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
@@ -25,19 +25,25 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     remote = evidence.remote_challenges.get(pair)
     if remote and remote.chance < parameters.MAX_CANCELLATION:
         return remote.test
-    # The bound of an independent test is that of its first feature.
-    if pair not in evidence.open_challenges or evidence.tests[pair].positions[0]:
+    if pair not in evidence.open_challenges:
         return None
-    first, tests = evidence.tests[pair], []
+    (x, _), first, tests = pair, evidence.tests[pair], []
+    # The bound of an independent test is that of its first feature, or of all contrasts.
+    if first.positions[0] and not evidence.summary.is_categorical(x):
+        return None
     # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
-    limit = min((1 - evidence.orders.edge_shares[pair]) ** 2, parameters.MAX_REMAINING_SHARE)
-    notable_effect = compute_notable_effect(evidence.summary, *pair)
-    if first.key.regression is not None and first.upper < parameters.SMALL_SHARE * notable_effect:
+    limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
+    size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
+    if size < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair):
         # Even a cancellation would hide no notable edge.
         limit = 1.0
     for test in evidence.open_challenges[pair]:
+        own_limit, dropped = limit, sorted(first.key.given - test.key.given)
         # No sampled graph has hidden causes. Those add an edge, which a subset of the parents removes.
-        own_limit = max(limit, parameters.MAX_CANCELLATION * (test.key.given < first.key.given))
+        if test.key.given < first.key.given and not any(
+            _is_mediator(evidence, item, pair) for item in dropped
+        ):
+            own_limit = max(limit, parameters.MAX_CANCELLATION)
         if test.key.pair != pair and test.key.given == first.key.given:
             # The same set cancels nothing. The reversed family has the better model.
             own_limit = 1.0
@@ -47,6 +53,21 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         if test.verdict == Verdict.INDEPENDENT and bound < own_limit * abs(first.effect):
             tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
+
+
+def _is_mediator(evidence: Evidence, parent: int, pair: Pair) -> bool:
+    """Return whether `parent` separates one of its own causes from the pair's later variable.
+
+    If the two only shared a hidden cause, conditioning on `parent` would connect them instead.
+    """
+    y = pair[1]
+    for cause in sorted(evidence.parents.get(parent, frozenset()) - evidence.parents[y]):
+        test = evidence.tests[cause, y]
+        if test.verdict == Verdict.INDEPENDENT and parent in test.key.given:
+            shift = compute_shifts(evidence.summary, cause, y, test.key.given)[parent]
+            if abs(shift) > parameters.DEPENDENT_Z * test.error + test.lack_of_fit:
+                return True
+    return False
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -76,20 +97,15 @@ def check_other_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
-    """A separation cannot exclude a notable effect, and other evidence suggests one."""
-    summary, z_scores = evidence.summary, defaultdict[Pair, float](float)
-    for test in evidence.tester.run_tests(evidence.parent_keys):
-        z_scores[test.key.pair] = max(z_scores[test.key.pair], test.net_z)
-    for pair, test in evidence.tests.items():
-        if test.verdict != Verdict.INDEPENDENT or test.net_z < parameters.MIN_REMAINING_Z:
-            continue
-        effect, notable_effect = abs(test.effect), compute_notable_effect(summary, *pair)
-        is_plausible = evidence.orders.edge_shares[pair] > parameters.MIN_PLAUSIBLE_SHARE
-        is_suggested = (
-            max(z_scores[pair], test.net_z) > parameters.CANDIDATE_Z and 2 * effect > notable_effect
-        )
-        if (is_plausible or is_suggested) and effect + parameters.PRECISION_Z * test.error > notable_effect:
-            yield Finding(pair, UnresolvedReason.BOUND, (test.key,))
+    """A test shows no dependence, but a notable edge is still too likely."""
+    for x, y in np.argwhere(evidence.edge_probabilities > parameters.MAX_EDGE_PROBABILITY).tolist():
+        test = evidence.tests[x, y]
+        # Its inputs separate a derived variable without any measurement, so only the order can be wrong.
+        is_exact = evidence.summary.is_fixed(y, test.key.given)
+        if test.verdict == Verdict.INDEPENDENT and not (
+            is_exact and evidence.orders.edge_shares[x, y] < parameters.MIN_LINK_SHARE
+        ):
+            yield Finding((x, y), UnresolvedReason.BOUND, (test.key,))
 
 
 def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -150,6 +166,22 @@ def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     )
 
 
+def check_derived_effects(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A later neighbour of a derived variable may instead be a cause of its main input."""
+    summary, positions = evidence.summary, evidence.orders.positions
+    for derived, main_input in summary.main_inputs.items():
+        for y, parents in evidence.parents.items():
+            if (
+                derived in parents
+                and not summary.is_binary(derived)
+                and y not in summary.inputs
+                and not evidence.knowledge.must_precede[main_input, y]
+                and evidence.orders.is_parent[positions[:, y] < positions[:, main_input], main_input, y].any()
+            ):
+                for x in (derived, main_input):
+                    yield Finding((x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, y].key,), derived)
+
+
 def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A selector's effect depends on the value that its subgroup's variables count as outside the
     subgroup.
@@ -178,6 +210,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_precision,
     check_substitutes,
     check_derived_variables,
+    check_derived_effects,
     check_selectors,
     check_product_factors,
     check_squares,

@@ -10,15 +10,20 @@ import numpy as np
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
+from fedcausal.discovery.skeleton.edge_probabilities import estimate_edge_probabilities
+from fedcausal.discovery.skeleton.measured_sets import find_measured_sets
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
+from fedcausal.discovery.skeleton.rivals import remove_refuted_rivals
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, choose_test
+from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_residual_variances
 from fedcausal.protocol.tester import Verdict
 
 
@@ -88,6 +93,18 @@ class Evidence:
         return tests | {pair: choose_test(tests[pair], test) for pair, test in family_tests.items()}
 
     @cached_property
+    def residual_variances(self) -> Floats:
+        """[y, x]: the share of the variance of x that the other parents of y leave."""
+        return np.array(
+            [compute_residual_variances(self.summary, y, sorted(self.parents[y])) for y in sorted(self.order)]
+        )
+
+    @cached_property
+    def edge_probabilities(self) -> Floats:
+        """[x, y]: the probability of a notable edge. It is calibrated where `tests` shows independence."""
+        return estimate_edge_probabilities(self.summary, self.orders, self.tests, self.residual_variances)
+
+    @cached_property
     def neighbourhoods(self) -> Neighbourhoods:
         is_linked = np.zeros_like(self.knowledge.is_required)
         for (x, y), test in self.parent_tests.items():
@@ -109,15 +126,20 @@ class Evidence:
     @cached_property
     def open_challenges(self) -> Mapping[Pair, list[Test]]:
         """For each pair that the parents do not separate, the tests of other sets that show no dependence."""
-        keys = [
-            TestKey(x, y, given)
-            for (x, y), test in self.tests.items()
+        joined = [
+            test
+            for pair, test in self.tests.items()
             if test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
-            and not self.knowledge.is_required[x, y]
+            and not self.knowledge.is_required[pair]
+        ]
+        keys = find_measured_sets(self.tester, joined, self.neighbourhoods) + [
+            TestKey(*test.key.pair, given)
+            for test in joined
             for given in list_alternative_sets(
                 self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
             )
         ]
+        keys = list(dict.fromkeys(filter(None, map(self._reduce_challenge, keys))))
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self.tester.run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)
@@ -148,6 +170,11 @@ class Evidence:
             if test.verdict == Verdict.DEPENDENT and not self.knowledge.is_required[pair]
         ]
         return find_remote_challenges(self.tester, tests, self.neighbourhoods)
+
+    def _reduce_challenge(self, key: TestKey) -> TestKey | None:
+        first = self.tests[key.pair]
+        given = remove_refuted_rivals(self.summary, self.tests, first, key.given)
+        return None if given == first.key.given else key._replace(given=given)
 
 
 def _shows_dependence(test: Test) -> bool:

@@ -60,7 +60,7 @@ def _propose_set(
     set_count = int(_MAX_CHANCE * abs(test.effect) / margin)
     if set_count < 2 or test.positions != (0, 0) or summary.inputs.keys() & {x, y}:
         return None
-    toggles = _rank_toggles(summary, x, y, given, neighbourhoods)
+    toggles = rank_toggles(summary, x, y, given, neighbourhoods)
     toggles = toggles[: min(set_count.bit_length() - 1, MAX_TOGGLE_COUNT)]
     covariances = compute_covariances(
         summary.get_matrix(y, x),
@@ -81,7 +81,7 @@ def _propose_set(
     return None if members == given else (members, set_count)
 
 
-def _rank_toggles(
+def rank_toggles(
     summary: Summary, x: int, y: int, given: frozenset[int], neighbourhoods: Neighbourhoods
 ) -> list[int]:
     """Return the members that may leave and the others that may join, by their change of the effect.

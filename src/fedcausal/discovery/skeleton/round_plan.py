@@ -5,6 +5,8 @@ A regression's value is about the number of statuses that it could change.
 
 from collections import defaultdict
 
+import numpy as np
+
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
 from fedcausal.discovery.skeleton.term_budget import select_regressions
@@ -50,6 +52,11 @@ def _plan_parent_tests(evidence: Evidence, y: int, is_repair: bool) -> dict[Regr
         for x in evidence.order[: evidence.order.index(y)]
         if x not in parents and summary.observed_shares[y, x]
     }
+    for x in np.flatnonzero(evidence.edge_probabilities[:, y] > parameters.CANDIDATE_PROBABILITY).tolist():
+        if x in ranks:
+            ranks[x] = max(
+                ranks[x], parameters.CANDIDATE_Z + 10 * min(evidence.edge_probabilities[x, y], 0.2)
+            )
     candidates = sorted((x for x in ranks if ranks[x] > parameters.CANDIDATE_Z), key=lambda x: -ranks[x])
     tested = [x for x in sorted(parents) if not evidence.knowledge.is_required[x, y]]
     tests = {x: evidence.tests[x, y] for x in tested + candidates[: parameters.MAX_CANDIDATE_COUNT]}

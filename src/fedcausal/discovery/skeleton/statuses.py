@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.coverage import COVERAGE_CHECKS
 from fedcausal.discovery.checks.pair_checks import CHECKS, Finding, find_separating_challenge
+from fedcausal.discovery.skeleton.bounds import measure_set_margins
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.parent_selection import Parents
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
@@ -62,6 +63,9 @@ def decide_skeleton(
         else:
             statuses[pair] = "adjacent"
     unresolved = {pair: items for pair, items in findings.items() if statuses[pair] == "unresolved"}
+    margins, deviations = measure_set_margins(evidence, unresolved), np.sqrt(evidence.residual_variances)
+    for (x, y), bound in bounds.items():
+        bounds[x, y] = min(float((bound + margins[y, x]) / deviations[y, x]), 1.0)
     return Skeleton(
         evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved
     )

@@ -90,11 +90,13 @@ SHIFT_TOLERANCE = 0.4
 MAX_SAMPLED_SET_COUNT = 6
 MAX_ALTERNATIVE_COUNT = 4
 MAX_CHALLENGE_COUNT = 2
+# A variable is no rival of an edge if its own bound lets it explain less than this share of the effect.
+MAX_RIVAL_SHARE = 0.8
 # A family repeats a moment test only if the pair's effect has this z-score at that test's precision.
 MIN_CHALLENGE_Z = 5.0
-# Another set separates a pair if it allows a small share of the effect given the parents: under the share of
-# the sampled graphs that lack the edge, up to the first limit, or for a subset of the parents the second.
-MAX_REMAINING_SHARE = 0.5
+# Another set separates a pair if it allows a small share of the effect given the parents: the first limit
+# times the share of the sampled graphs that lack the edge, or for a subset of the parents the second.
+MAX_REMAINING_SHARE = 0.15
 MAX_CANCELLATION = 0.06
 # Any share suffices if the bound given the parents is under this share of a notable effect.
 SMALL_SHARE = 0.8
@@ -105,7 +107,8 @@ SMALL_SHARE = 0.8
 MIN_LINK_SHARE = 0.1
 MIN_PLAUSIBLE_SHARE = 0.3
 
-# A separation of a plausible edge must exclude a notable effect by this z-score.
+# The effect that another set allows is its estimate plus this many errors.
 PRECISION_Z = 2.0
-# That applies only if its effect exceeds its lack of fit by this z-score.
-MIN_REMAINING_Z = 0.3
+# A pair is not separated while a notable edge has the first probability, and is tested from the second on.
+MAX_EDGE_PROBABILITY = 0.05
+CANDIDATE_PROBABILITY = 0.005

@@ -64,3 +64,17 @@ def measure_adjustments(summary: Summary, y: int, given: Sequence[int]) -> Float
     )
     member_starts = np.cumsum([0, *np.diff(starts)[list(given)]])[:-1]
     return np.maximum.reduceat(np.add.reduceat(shifts, member_starts), starts[:-1], axis=1)
+
+
+def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -> Floats:
+    """Return by variable the share of its first feature's variance that the rest of `given` leaves."""
+    starts, matrix, conditioners = (
+        summary.correlations.starts,
+        summary.get_matrix(y),
+        summary.list_rows(given),
+    )
+    cross = matrix[conditioners]
+    precision = invert(cross[:, conditioners])
+    variances = matrix.diagonal() - (multiply(precision, cross) * cross).sum(axis=0)
+    variances[conditioners] = 1 / precision.diagonal()
+    return np.asarray((variances / matrix.diagonal())[starts[:-1]].clip(1e-4, 1))

@@ -1,0 +1,68 @@
+"""Estimates the probability that a pair has a notable edge, although its test shows no dependence.
+
+The odds are the product of the share of the later variables that depend on the pair's earlier one, the share
+of the sampled graphs that have the edge, and the test's likelihood ratio. The last two read the same answers,
+so each has an exponent below 1. journal/false-separations.md has the fit of the constants.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Pair, Test, compute_notable_effect
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.numerics.elementary import compute_exp, compute_expit, compute_log
+from fedcausal.protocol.tester import Verdict
+
+# Equally likely sizes of an edge, as multiples of a notable effect.
+_EFFECT_RATIOS = (0.8, 1.1, 1.6, 2.4, 3.6)
+# The probability that a wrong set or model hides an edge from a precise test.
+_MIN_LIKELIHOOD_RATIO = 0.003
+# The share of the sampled graphs that stands for none.
+_MIN_EDGE_SHARE = 0.02
+# The intercept of the log odds, and the exponents of the edge share and of the likelihood ratio.
+_INTERCEPT, _SHARE_EXPONENT, _RATIO_EXPONENT = 1.5, 0.75, 0.7
+# A variable's rate of effects starts from this many effects among this many later variables.
+_PRIOR_EFFECT_COUNT, _PRIOR_VARIABLE_COUNT = 0.5, 8
+
+
+def estimate_edge_probabilities(
+    summary: Summary, orders: Orders, tests: Mapping[Pair, Test], residual_variances: Floats
+) -> Floats:
+    """Return [x, y] for each of `tests`. `residual_variances[y, x]` is that of x given the parents of y."""
+    x, y = np.array(list(tests)).T
+    effects, errors, misfits, notable_effects, is_dependent = np.array(
+        [
+            (
+                abs(test.effect),
+                test.error,
+                test.lack_of_fit,
+                compute_notable_effect(summary, *pair),
+                test.verdict == Verdict.DEPENDENT,
+            )
+            for pair, test in tests.items()
+        ]
+    ).T
+    size = len(orders.consensus)
+    rates = (np.bincount(x, is_dependent, size) + _PRIOR_EFFECT_COUNT) / (
+        np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT
+    )
+    deviations = np.sqrt(errors**2 + (parameters.BIAS_SHARE * misfits) ** 2).clip(1e-6)
+    # Conditioners that predict x shrink the partial correlation of its edge.
+    unit_scores = notable_effects * np.sqrt(residual_variances[y, x]) / deviations
+    ratios = np.full(len(x), _MIN_LIKELIHOOD_RATIO)
+    for ratio in _EFFECT_RATIOS:
+        for z_scores in (ratio * unit_scores, -ratio * unit_scores):
+            exponents = z_scores * (effects / deviations - z_scores / 2)
+            ratios += compute_exp(exponents.clip(-50, 50)) / (2 * len(_EFFECT_RATIOS))
+    probabilities = np.zeros((size, size))
+    probabilities[x, y] = compute_expit(
+        _INTERCEPT
+        + compute_log(rates[x])
+        + _SHARE_EXPONENT * compute_log(orders.edge_shares[x, y] + _MIN_EDGE_SHARE)
+        + _RATIO_EXPONENT * compute_log(ratios)
+    )
+    return probabilities

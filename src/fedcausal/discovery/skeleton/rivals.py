@@ -1,0 +1,36 @@
+"""Removes from a challenge the members that the tests given the parents have already ruled out.
+
+If x is independent of y given S and m, then m keeps an effect on y given S and x. Its size follows from the
+effect of x and the correlation of x with m. The test of m is in the family of y, with every curve of x, so
+it has far less bias than a moment test of x given a variable that nearly determines x.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Pair, Test
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.protocol.tester import Verdict
+
+
+def remove_refuted_rivals(
+    summary: Summary, tests: Mapping[Pair, Test], edge: Test, given: frozenset[int]
+) -> frozenset[int]:
+    """Return `given` without the added members that could explain only a small share of `edge`."""
+    x, y, parents, _ = edge.key
+    refuted = set()
+    for rival in sorted(given - parents):
+        test = tests.get((rival, y))
+        if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
+            correlations = compute_correlations(summary, x, rival, parents)
+            similarity = min(
+                float(compute_norm(correlations[min(edge.positions[0], len(correlations) - 1)])), 1.0
+            )
+            remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * np.sqrt(1 - similarity**2)
+            if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
+                refuted.add(rival)
+    return summary.add_selectors(given - refuted) - {x, y}
