@@ -205,7 +205,8 @@ class Scenarios:
         supervisor.wait_and_recover(35.0)
         stewards.confirm_spending(directory, self._plan.withdrawing_site)
         supervisor.end_faults()
-        supervisor.wait_until(lambda: "unconfirmed" not in workload.get_site_states().values(), _STEP_TIMEOUT)
+        site = self._plan.withdrawing_site
+        self._wait_until(lambda: workload.get_site_states().get(site) == "online", f"the offer of {site}")
 
     def upgrade_nodes(self) -> None:
         """Upgrade the replicas one at a time, then the sites. Up to two sites are upgraded too early."""

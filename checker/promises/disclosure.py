@@ -54,8 +54,11 @@ def check_disclosure(observations: Observations, exports: Exports) -> Iterator[s
     distinct = {
         (item.method, item.path, item.query, item.request): item for item in observations.site_exchanges
     }
+    upgrade_times = {item.node: item.time for item in observations.history.faults if item.kind == "upgrade"}
     for (method, path, query, content), exchange in distinct.items():
-        if not exchange.is_partial and not _is_protocol_message(method, path, content):
+        # The messages of the earlier release have fields that the protocol has since dropped.
+        is_earlier = observations.plan.earlier_python and exchange.start < upgrade_times[exchange.node]
+        if not (exchange.is_partial or is_earlier) and not _is_protocol_message(method, path, content):
             yield f"{exchange} is not exactly a message of the protocol"
         if any(pattern in content or pattern in query.encode() for pattern in _CANARY_PATTERNS):
             yield f"{exchange} holds a canary value"
