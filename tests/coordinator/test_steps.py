@@ -242,3 +242,13 @@ def test_new_variable_extends_the_plan_and_charges_only_its_holder(consortium):
     assert consortium.list_charges("bcde") == charges
     consortium.dictionary = DICTIONARY
     assert consortium.collect_roster() == first
+
+
+def test_previous_export_without_its_follow_up_does_not_serve(consortium):
+    first, site = consortium.collect_roster(), consortium.sites["a"]
+    cohort_id = site.exports[0].first_cohort_id
+    site.stored_ids[cohort_id].remove(site.charges.pop((cohort_id, "follow_up")))
+    consortium.refresh_sites("a", date(2027, 4, 2))
+    roster = consortium.collect_roster()
+    assert roster.sites[0].cohorts[0].cohort_id != cohort_id and roster.sites[1:] == first.sites[1:]
+    assert roster.sites[0].cohorts[0].query_ids == first.sites[0].cohorts[0].query_ids

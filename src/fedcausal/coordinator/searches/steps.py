@@ -121,16 +121,23 @@ class _Collection:
         return candidates, exclusions
 
     def _list_usable_cohorts(self, name: str, export: OfferedExport) -> tuple[Cohort, ...]:
-        site = self._sites[name]
-        return tuple(
-            cohort
-            for cohort in export.cohorts
-            if cohort.cohort_id not in site.gated_cohort_ids
-            and (
-                not self._is_previous(name, cohort)
-                or all(query_id in site.stored_query_ids[cohort.cohort_id] for query_id in SUMMARY_QUERIES)
-            )
-        )
+        gated_ids = self._sites[name].gated_cohort_ids
+        cohorts = tuple(cohort for cohort in export.cohorts if cohort.cohort_id not in gated_ids)
+        if not self._is_previous(name, export.cohorts[0]):
+            return cohorts
+        complete = tuple(cohort for cohort in cohorts if self._has_all_answers(name, cohort))
+        return complete if export.cohorts[0] in complete else ()
+
+    def _has_all_answers(self, name: str, cohort: Cohort) -> bool:
+        """A refresh can come between two rounds of a plan, and the second is then never answered."""
+        site, query_ids = self._sites[name], set(SUMMARY_QUERIES)
+        charged_id = site.charged_query_ids.get((cohort.cohort_id, PLAN_ROUNDS[0]))
+        for plan in self._plans:
+            if plan.rounds and plan.rounds[0].query_id == charged_id:
+                if not is_complete(plan):
+                    return False
+                query_ids.update(item.query_id for item in plan.rounds if item.has_query)
+        return query_ids.issubset(site.stored_query_ids[cohort.cohort_id])
 
     def _is_previous(self, name: str, cohort: Cohort) -> bool:
         """The previous export gives no new answers."""
