@@ -9,30 +9,30 @@ import gc
 import itertools
 import multiprocessing
 import os
+import tempfile
 import time
 from bisect import bisect_right
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.privacy.accounting import Budget
-from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.site.lifecycle import enrolment
 from fedcausal.transport.connection import Connection
 from fedcausal.web import endpoints
+from tests.support.calendar import add_days, simulate_calendar
 
 ANALYST_PROCESS_COUNT = 4
 ANALYSTS_PER_PROCESS = 5
 SEARCH_NUMBERS = itertools.count()
-PLAN_NUMBERS = itertools.count(1)
+MIN_RECORD_COUNTS = itertools.count(11)
 SITE_PHASES = ("site_summaries", "site_answers")
 
 
@@ -58,13 +58,25 @@ def run_search(connection, label):
     )
 
 
+@contextmanager
+def simulate_years():
+    """Must precede the start of a cluster whose cohorts are to be replaced."""
+    with tempfile.TemporaryDirectory() as directory, simulate_calendar(Path(directory) / "date"):
+        yield
+
+
 def replace_cohorts(cluster, connection):
-    """Approve a new noise plan at every site. As after a new snapshot, no stored answer applies."""
-    plan = NoisePlan(search_rho=NoisePlan().search_rho * (1 + 1e-6 * next(PLAN_NUMBERS)))
+    """Approve another `min_record_count` in a new year. As after a refresh, no stored answer applies."""
+    count = next(MIN_RECORD_COUNTS)
+    add_days(365)
     for site in cluster.sites.values():
         approval = enrolment.get_default_approval(site.directory)
-        enrolment.approve_study(site.directory, replace(approval, noise_plan=plan, budget=Budget(1000.0)))
-    while any(site.cohorts[0].noise_plan != plan for site in api.LIST_SITES.call(connection)):
+        options = replace(approval.options, lifetime_rho=1000.0, min_record_count=count)
+        enrolment.approve_study(site.directory, replace(approval, options=options))
+    while not all(
+        site.cohorts and site.cohorts[0].noise_plan.min_record_count == count
+        for site in api.LIST_SITES.call(connection)
+    ):
         time.sleep(0.2)
 
 
@@ -184,6 +196,7 @@ def main():
     options = parser.parse_args()
     study = open_study(options.study)
     with (
+        simulate_years(),
         create_local_cluster(study, 1, options.cluster_directory, thread_count=options.threads) as cluster,
         cluster,
         closing(Connection(cluster.read_credential("admin"), retry_timeout=120)) as connection,

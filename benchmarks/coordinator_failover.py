@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from benchmarks.coordinator import replace_cohorts, run_search, submit_search, wait_for_status
+from benchmarks.coordinator import replace_cohorts, run_search, simulate_years, submit_search, wait_for_status
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.setup import (
     SETTINGS_FILE_NAME,
@@ -181,6 +181,7 @@ def main():
     options = parser.parse_args()
     network, results = Network(options.round_trip_ms / 1000), defaultdict(list)
     with ExitStack() as stack:
+        stack.enter_context(simulate_years())
         cluster = create_cluster(options, stack)
         route_through_network(cluster, network, stack, options.threads)
         stack.enter_context(cluster)

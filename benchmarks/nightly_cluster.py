@@ -1,60 +1,75 @@
-"""Nights of additions, refreshes, absences and searches on the registry scenario, with real processes.
+"""Years of additions, corrections, absences and searches on a real replica, under a simulated calendar.
 
-python -m benchmarks.nightly_cluster [--nights 365] [--refreshes 4] [--absence 0.05] [--exploratory 10]
+python -m benchmarks.nightly_cluster [--years 5] [--step 1] [--sites 10] [--variables 12] [--rows 1000000]
 
-Each night every site that is present adds its new patients, and an official search runs. Exploratory searches
-of random subsets follow. An absent site's service is stopped. The sites' release clock advances by a day each
-night. It exits with 1 if budget is exceeded, excludes a site, or leaves an official search without a test.
+Each night every site that is present adds its new patients, and an official search runs. Each quarter every
+site freezes a full export. One site joins after a fifth of the time, and one withdraws after three fifths.
+It exits with 1 if a night with a quorum has no graph, a site refuses a query, a ledger exceeds a limit, or a
+sampled graph differs from the reference.
 """
 
 import argparse
 import logging
-import multiprocessing
 import random
 import sys
 import tempfile
 import threading
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from multiprocessing.managers import BaseManager
+from datetime import date, timedelta
 from pathlib import Path
-from unittest import mock
 
-from fedcausal.site.publication.release_schedule import DAY
+import numpy as np
 
-from benchmarks.continual_release import draw_addition_sizes, draw_additions
+from benchmarks.scoring import format_score
 from fedcausal.client import Client, SearchFailedError
-from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
-from fedcausal.ingest.table import ConcatenatedTable, load_table
-from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
+from fedcausal.ingest.table import MemoryTable, load_table
+from fedcausal.privacy.prices import BudgetOptions
+from fedcausal.privacy.reservations import compose_charges
+from fedcausal.protocol.epochs import QUERY_ROUNDS, get_epoch, get_epoch_start
+from fedcausal.protocol.plans import collect_cohorts
+from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.simulation.local_study import derive_site_secret
+from fedcausal.simulation.roster_reference import run_roster_reference
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, get_default_approval
+from fedcausal.simulation.synthetic.truth import build_truth
+from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from fedcausal.site.lifecycle.state import Approval
+from fedcausal.site.service.replicated_ledger import read_intact_chain
 from fedcausal.site.service.startup import serve_site
+from fedcausal.site.storage.directory import SiteDirectory
+from testbed.coordinator_cluster import Cluster, wait_until
+from tests.support.calendar import set_date, simulate_calendar
+
+START_DATE = date(2030, 1, 1)
+LATE_REFRESH_SHARE = 0.1
+# Any other reason is a site's refusal.
+EXPECTED_EXCLUSIONS = {"timeout", "withdrawn", "not_approved", "too_few_records"}
+TOLERANCE = 1 + 1e-8
 
 
 class Site:
-    """The real service, in a thread."""
+    """The real service, in a thread. Its patients are the first rows of one table."""
 
-    def __init__(self, path, credential, model, row_counts):
-        self.path, self.name, self._dictionary = path, credential.name, model.dictionary
-        self._tables = [load_table(model.get_table(self.name)), *draw_additions(model, self.name, row_counts)]
-        self._thread, self._frozen_count = None, 1
-        enrol_site(path, credential, derive_site_secret(model.seed, self.name))
-        take_snapshot(path, self._tables[0], model.dictionary)
-        approve_study(path, get_default_approval(path))
-        self.cohort_count, self.is_refresh_due = 1, False
+    def __init__(self, path, invite_site, model, final_growth, day_count):
+        self.name, self.directory, self.is_withdrawn = path.name, SiteDirectory(path), False
+        self._invite_site, self._model, self._thread = invite_site, model, None
+        generator = np.random.default_rng([model.seed, model.site_names.index(self.name)])
+        first_count, weights = model.get_table(self.name).row_count, generator.lognormal(0, 0.5, day_count)
+        added_counts = np.cumsum(weights) / weights.sum() * final_growth * first_count
+        self._patient_counts = first_count + np.append(0, added_counts).astype(int)
+        self._columns = load_table(model.get_table(self.name, 0, self._patient_counts[-1])).columns
+        self._frozen_count, self._refresh_date, self._generator = 0, date.min, generator
+        # The rows of each frozen file by its directory name, and of each cohort by its id.
+        self._entry_rows, self._cohort_rows = {}, {}
 
     def start_service(self):
         if self._thread is None:
             self._stop_event = threading.Event()
-            self._thread = threading.Thread(
-                target=serve_site, args=(self.path, self._stop_event), daemon=True
-            )
+            self._thread = threading.Thread(target=serve_site, args=(self.directory.path, self._stop_event))
             self._thread.start()
 
     def stop_service(self):
@@ -63,51 +78,61 @@ class Site:
             self._thread.join()
             self._thread = None
 
-    def freeze_records(self, night):
-        """Freeze the patients of every night since the site was last present."""
-        start, self._frozen_count = 0 if self.is_refresh_due else self._frozen_count, night + 1
-        table = ConcatenatedTable(self._tables[start : night + 1], self._dictionary)
-        if self.is_refresh_due:
-            take_snapshot(self.path, table, self._dictionary, is_trial=False)
+    def freeze_records(self, today):
+        """Freeze a full export if it is due, or else the patients since the site was last present."""
+        path, dictionary, is_new = self.directory.path, self._model.dictionary, not self._frozen_count
+        if is_new:
+            enrol_site(path, self._invite_site(self.name), derive_site_secret(self._model.seed, self.name))
+        is_refresh, end = today >= self._refresh_date, self._patient_counts[(today - START_DATE).days]
+        rows, self._frozen_count = np.arange(0 if is_refresh else self._frozen_count, end), end
+        if is_refresh:
+            entry = take_snapshot(path, self._select_rows(rows), dictionary, is_trial=False)
+            delay = self._generator.integers(45 if self._generator.random() < LATE_REFRESH_SHARE else 10)
+            self._refresh_date = get_epoch_start(get_epoch(today) + 1) + timedelta(int(delay))
         else:
-            add_cohort(self.path, table, is_known_disjoint=True)
-        self.cohort_count, self.is_refresh_due = 1 if self.is_refresh_due else self.cohort_count + 1, False
+            add_cohort(path, self._select_rows(rows), is_known_disjoint=True)
+            entry = self.directory.read_config().newest_snapshot.cohorts[-1]
+        self._entry_rows[entry.directory_name] = (rows[0], end) if len(rows) else (end, end)
+        if is_new:
+            names = tuple(sorted(self._columns))
+            approve_study(path, Approval(names, BudgetOptions(refresh_interval=1)))
 
+    def is_offered(self, status):
+        """Return whether the coordinator has the offer that follows from today's commands."""
+        config = self.directory.read_config()
+        if config.is_advance_due(get_today(), self.directory.read_keys()):
+            return False
+        for cohort in config.export.cohorts:
+            entries = config.export.list_entries(cohort)
+            self._cohort_rows[cohort.cohort_id] = [self._entry_rows[item.directory_name] for item in entries]
+        return [item.cohort_id for item in status.cohorts] == [
+            item.cohort_id for item in config.export.cohorts
+        ]
 
-class SiteGroup:
-    """The sites of one process. It is also their release clock, in place of the `time` module."""
+    def list_tables(self, cohort_ids):
+        """Return the records of each cohort, with the full exports first."""
+        ranges = sorted(self._cohort_rows[cohort_id] for cohort_id in cohort_ids)
+        return [self._select_rows(np.concatenate([np.arange(*item) for item in items])) for items in ranges]
 
-    def __init__(self, directory, credentials, model, sizes):
-        # Refusals for lack of quota are expected.
-        logging.disable(logging.WARNING)
-        self._night, self._pool = 0, ThreadPoolExecutor(len(credentials))
-        for module_name in ("publication.offer", "reports", "lifecycle.snapshots"):
-            mock.patch(f"fedcausal.site.{module_name}.time", self).start()
-        self._sites = [Site(directory / item.name, item, model, sizes[item.name]) for item in credentials]
+    def measure_ledger(self):
+        """Return a patient's most rho, floors in an epoch and floors in all, and a round's most charges."""
+        charges = read_intact_chain(self.directory, self.name).charges
+        epochs = {item.reservation.epoch for item in charges if item.reservation}
+        epoch_totals = (
+            compose_charges(item for item in charges if item.reservation and item.reservation.epoch == epoch)
+            for epoch in epochs
+        )
+        rounds = Counter((item.cohort_id, item.purpose) for item in charges if item.purpose in QUERY_ROUNDS)
+        total = compose_charges(charges)
+        return (
+            total.rho,
+            max(item.floor_share for item in epoch_totals),
+            total.floor_share,
+            max(rounds.values()),
+        )
 
-    def time(self):
-        return (self._night + 0.5) * DAY
-
-    def start_night(self, night, absent_names, refreshing_names, is_searched):
-        """Return the name and the number of frozen cohorts of each site that is present."""
-        present = [site for site in self._sites if site.name not in absent_names]
-        list(self._pool.map(Site.stop_service, [site for site in self._sites if site not in present]))
-        self._night = night
-        for site in self._sites:
-            site.is_refresh_due |= site.name in refreshing_names
-        for site in present:
-            if night:
-                site.freeze_records(night)
-            if is_searched:
-                site.start_service()
-        return [(site.name, site.cohort_count) for site in present]
-
-
-class SiteManager(BaseManager):
-    pass
-
-
-SiteManager.register("SiteGroup", SiteGroup)
+    def _select_rows(self, rows):
+        return MemoryTable({name: column[rows] for name, column in self._columns.items()})
 
 
 def run_search(client, **settings):
@@ -122,114 +147,114 @@ def run_search(client, **settings):
 
     with suppress(SearchFailedError):
         client.wait_for_search(search_id, check_status)
-    status = statuses[-1]
-    if status.state == "paused":
-        print(f"paused: {status.pause_reason}", flush=True)
+    if statuses[-1].state != "published":
+        print(f"{get_today()}: {statuses[-1].pause_reason or statuses[-1].error}", flush=True)
+    if statuses[-1].state == "paused":
         client.cancel_search(search_id)
-    return status
+    return statuses[-1]
 
 
-def read_peak_megabytes(process_id):
-    """Return the largest peak resident size among a replica's workers, and reset the peaks. Linux only."""
-    sizes = []
-    for children in Path(f"/proc/{process_id}/task").glob("*/children"):
-        for child in children.read_text().split():
-            lines = Path(f"/proc/{child}/status").read_text().splitlines()
-            sizes += [int(line.split()[1]) / 1000 for line in lines if line.startswith("VmHWM")]
-            Path(f"/proc/{child}/clear_refs").write_text("5")
-    return max(sizes, default=0)
+def equals_reference(client, sites, model):
+    roster, graph = client.get_roster(), client.get_graph().document
+    keys = collect_cohorts(roster)
+    exports = {
+        site.name: site.list_tables(cohort_id for name, cohort_id in keys if name == site.name)
+        for site in sites
+    }
+    return run_roster_reference(roster, graph, exports, model.seed).graph == graph
 
 
-def run_nights(cluster, client, groups, model, options, pool):
-    generator, counts, directory = random.Random(model.seed), Counter(), cluster.directory
-    (replica,) = cluster.replicas.values()
-    interval = options.nights // (options.refreshes + 1) + 1
-    refresh_delays = {name: generator.randrange(options.refresh_spread) for name in model.site_names}
-    for night in range(options.nights + 1):
-        absent = [name for name in model.site_names if night and generator.random() < options.absence]
-        refreshing = [
-            name for name, delay in refresh_delays.items() if night >= interval and night % interval == delay
-        ]
-        is_searched = night in options.report or not options.only_reported
-        started = [pool.submit(group.start_night, night, absent, refreshing, is_searched) for group in groups]
-        expected = {item for future in started for item in future.result()}
-        if not is_searched:
+def start_night(client, sites, absent_sites):
+    present = [site for site in sites if site not in absent_sites and not site.is_withdrawn]
+    for site in present:
+        site.freeze_records(get_today())
+        site.start_service()
+
+    def has_current_offers():
+        statuses = {status.name: status for status in client.list_sites()}
+        return all(site.is_offered(statuses[site.name]) for site in present)
+
+    wait_until(has_current_offers)
+
+
+def run_nights(client, sites, model, options):
+    generator, counts, truth = random.Random(model.seed), Counter(), build_truth(model)
+    days, versions, plans = range(0, 365 * options.years, options.step), set(), set()
+    for day in days:
+        members = sites if day >= days.stop / 5 else sites[:-1]
+        absent_sites = [site for site in members if day and generator.random() < options.absence]
+        for site in absent_sites:
+            site.stop_service()
+        set_date(today := START_DATE + timedelta(day))
+        if day >= days.stop * 3 / 5 and not sites[0].is_withdrawn:
+            withdraw_site(sites[0].directory.path)
+            sites[0].is_withdrawn = True
+        start_night(client, members, absent_sites)
+        site_timeout = options.site_timeout if absent_sites else 300
+        if generator.random() < options.exploratory:
+            names = generator.sample(model.dictionary.names, options.variables // 2)
+            trial = run_search(client, kind="exploratory", variables=names, site_timeout=site_timeout)
+            counts[f"exploratory {trial.state}"] += 1
+        started_at, status = time.monotonic(), run_search(client, site_timeout=site_timeout)
+        counts[f"{status.state}{' with all sites' * (status.state != 'published' and not absent_sites)}"] += 1
+        counts.update(f"excluded {site.reason}" for site in status.excluded_sites)
+        if status.state != "published":
             continue
-        while expected - {(site.name, len(site.cohorts)) for site in client.list_sites()}:
-            time.sleep(0.05)
-        read_peak_megabytes(replica.get_pid())
-        status = run_search(client, site_timeout=options.site_timeout if absent else 300)
-        megabytes = read_peak_megabytes(replica.get_pid())
-        counts[f"official {status.state}"] += 1
-        counts.update(f"exclusions ({site.reason})" for site in status.excluded_sites)
-        if status.state == "published":
-            counts["official with skipped tests"] += bool(client.get_graph().document.skipped_tests)
-        subsets = [
-            generator.sample(model.dictionary.names, options.variables // 2)
-            for _ in range(options.exploratory)
-        ]
-        settings = {"kind": "exploratory", "site_timeout": options.site_timeout}
-        trials = [pool.submit(run_search, client, variables=names, **settings) for names in subsets]
-        counts.update(f"exploratory {trial.result().state}" for trial in trials)
-        rho = max(site.spent_rho for site in client.list_sites())
-        if night in options.report or night == options.nights:
-            client.download_evidence(directory / "evidence.zip")
-            strata = sum(len(site.cohorts) for site in client.get_roster().sites)
-            phases = status.progress.phase_seconds
-            site_seconds = phases.get("site_summaries", 0) + phases.get("site_answers", 0)
-            seconds, size = (
-                status.finished_at - status.submitted_at,
-                (directory / "evidence.zip").stat().st_size,
-            )
+        roster, seconds = client.get_roster(), time.monotonic() - started_at
+        versions.add(roster.version)
+        plans.add(roster.plan)
+        if day % options.report < options.step or day == days[-1]:
+            counts["equal to reference" if equals_reference(client, members, model) else "different"] += 1
+            cohort_count = sum(len(site.cohorts) for site in roster.sites)
             print(
-                f"night {night}: {strata} strata; search {seconds:.1f} s, sites {site_seconds:.1f} s; "
-                f"worker {megabytes:.0f} MB; bundle {size / 1e6:.1f} MB; most rho {rho:.3f}; {dict(counts)}",
+                f"{today}: {cohort_count} cohorts of {len(roster.sites)} sites, "
+                f"{seconds:.1f} s; {format_score(client.get_graph().document.edges, truth)}",
                 flush=True,
             )
-    failures = ("exclusions (over_budget)", "official failed", "official with skipped tests")
-    return rho <= 1.0 and not any(map(counts.__getitem__, failures))
+    rho, epoch_floors, floors, charge_count = np.max([site.measure_ledger() for site in sites], axis=0)
+    print(f"{len(days)} nights, {len(versions)} roster versions, {len(plans)} plans: {dict(counts)}")
+    print(f"most rho {rho:.3f}, floors in an epoch {epoch_floors:.3f}, floors in all {floors:.2f}")
+    reasons = {key.removeprefix("excluded ") for key in counts if key.startswith("excluded ")}
+    has_failure = any(key == "different" or "failed" in key or "with all sites" in key for key in counts)
+    is_within_limits = max(rho, epoch_floors, floors / 5, charge_count) <= TOLERANCE
+    return is_within_limits and reasons <= EXPECTED_EXCLUSIONS and not has_failure
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    defaults = {"years": 5, "sites": 10, "variables": 12, "rows": 1_000_000, "seed": 301}
+    for name, default in defaults.items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--step", type=int, default=1, help="days from one simulated night to the next")
+    parser.add_argument("--report", type=int, default=170, help="days between comparisons with the reference")
+    parser.add_argument("--absence", type=float, default=0.02, help="a site's probability in each night")
+    parser.add_argument("--exploratory", type=float, default=0.1, help="the probability of an earlier search")
+    parser.add_argument(
+        "--growth", type=float, default=1.0, help="added records, relative to the first export"
+    )
+    parser.add_argument("--site-timeout", type=float, default=5.0, help="a loaded machine needs more")
+    return parser.parse_args()
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    defaults = {
-        "nights": 365,
-        "refreshes": 4,
-        "exploratory": 10,
-        "sites": 40,
-        "variables": 12,
-        "rows": 1_000_000,
-    }
-    for name, default in (defaults | {"seed": 301, "threads": 4, "site-processes": 4}).items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--absence", type=float, default=0.05)
-    parser.add_argument(
-        "--refresh-spread", type=int, default=14, help="sites refresh within this many nights"
-    )
-    parser.add_argument("--growth", type=float, default=1.0, help="added records, relative to the snapshot")
-    parser.add_argument("--site-timeout", type=float, default=5.0, help="a loaded machine needs more")
-    parser.add_argument("--report", type=int, nargs="+", default=[0, 1, 30, 90, 180, 270], metavar="NIGHT")
-    parser.add_argument("--only-reported", action="store_true", help="search only on the reported nights")
-    options = parser.parse_args()
+    options = parse_options()
+    logging.basicConfig(level=logging.ERROR)
     scenario = get_scenario(
         "registry", site_count=options.sites, variable_count=options.variables, total_row_count=options.rows
     )
     model = generate_model(scenario, options.seed)
-    sizes = draw_addition_sizes(model, options.nights, options.growth)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
-        address = ReplicaAddress("127.0.0.1", reserve_port(stack), reserve_port(stack))
-        init_cluster(directory / "cluster", model.dictionary, [address], model.site_names)
-        cluster = stack.enter_context(LocalCluster(directory / "cluster", thread_count=options.threads))
-        client = stack.enter_context(Client(cluster.get_credential_path()))
-        pool = stack.enter_context(ThreadPoolExecutor(10))
-        credentials, groups = list(map(cluster.read_credential, sizes)), []
-        for index in range(options.site_processes):
-            manager = stack.enter_context(SiteManager(ctx=multiprocessing.get_context("spawn")))
-            groups.append(
-                manager.SiteGroup(directory, credentials[index :: options.site_processes], model, sizes)
-            )
-        sys.exit(0 if run_nights(cluster, client, groups, model, options, pool) else 1)
+        stack.enter_context(simulate_calendar(directory / "date", START_DATE))
+        cluster = stack.enter_context(Cluster(directory / "cluster", model.dictionary))
+        client = stack.enter_context(Client(cluster.analyst.credential))
+        sites = [
+            Site(directory / name, cluster.invite, model, options.growth, 365 * options.years)
+            for name in model.site_names
+        ]
+        for site in sites:
+            stack.callback(site.stop_service)
+        sys.exit(0 if run_nights(client, sites, model, options) else 1)
 
 
 if __name__ == "__main__":

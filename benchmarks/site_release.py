@@ -13,10 +13,11 @@ from pathlib import Path
 import numpy as np
 import opendp.prelude as dp
 
-from fedcausal.api.site_messages import Charge
 from fedcausal.privacy.discrete_gaussian import sample_discrete_gaussian
 from fedcausal.privacy.ledger import Ledger, read_chain
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.epochs import Price
 
 KEY = bytes(32)
 
@@ -33,14 +34,14 @@ def report_duration(label: str, run: Callable[[], object], operation_count: int)
 
 def add_noise_to_small_answers() -> None:
     for index in range(10_000):
-        mechanism = DiscreteGaussianMechanism(KEY, 1e-4, 10)
+        mechanism = DiscreteGaussianMechanism(KEY, Price(1e-4, 1.0), 10)
         mechanism.add_noise("cells", np.full(20, index), l2_sensitivity=1, rho_share=1)
 
 
-def append_entries(ledger: Ledger, entry_count: int, charge_count: int) -> None:
+def append_entries(ledger: Ledger, entry_count: int) -> None:
     for _ in range(entry_count):
-        charges = [Charge("cohort", secrets.token_hex(32), 1e-9, 0.0, KEY) for _ in range(charge_count)]
-        ledger.append_entry(ledger.chain.build_entry(0, "official", charges))
+        charge = Charge(0, "cohort", secrets.token_hex(32), "fit", Price(1e-9, 1e-9))
+        ledger.append_entry(ledger.chain.build_entry([charge], {}))
 
 
 def main() -> None:
@@ -55,9 +56,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "ledger.sqlite"
         with closing(Ledger(path, "site", KEY)) as ledger:
-            report_duration("one local commit of 1 charge", lambda: append_entries(ledger, 25, 1), 25)
-            report_duration("one local commit of 1,000 charges", lambda: append_entries(ledger, 90, 1000), 90)
-        report_duration("verifying one charge at boot", lambda: read_chain(path, "site", KEY), 360_100)
+            report_duration("one local commit", lambda: append_entries(ledger, 250), 250)
+        report_duration("verifying one entry at boot", lambda: read_chain(path, "site", KEY), 1000)
 
 
 if __name__ == "__main__":

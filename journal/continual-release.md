@@ -1,5 +1,7 @@
 # Releasing nightly additions
 
+[Epochs](epochs.md) have replaced this design. Its scripts, `benchmarks.continual_release` and `experiments.release_designs`, are in release 0.7.0.
+
 ## Problem
 
 Each addition was its own cohort and stratum. Privacy noise has a fixed size for each release, so a night's patients were mostly
