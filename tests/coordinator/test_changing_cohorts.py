@@ -49,10 +49,11 @@ def test_offer_that_arrives_while_its_site_is_assessed_excludes_no_site(cluster,
     site.choose_action = lambda batch: "hold" if batch.cohort_id == replaced_id else "answer"
 
     async def replace_offer_during_request(collector, name, cohort_id, queries):
-        await request_answers(collector, name, cohort_id, queries)
+        key = await request_answers(collector, name, cohort_id, queries)
         if cohort_id == replaced_id:
             site.set_tables(create_table(3, 5000))
             await asyncio.to_thread(site.send_offer)
+        return key
 
     monkeypatch.setattr(AnswerCollector, "request_answers", replace_offer_during_request)
     check_graph(cluster, cluster.submit_search(**settings), sites, {})

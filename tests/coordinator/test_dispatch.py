@@ -29,7 +29,7 @@ def test_only_unanswered_queries_are_sent():
     add_batch(queue, "trial")
     add_batch(queue, "nightly", query_ids=("a", "c", "d"))
     queue.record_answers("cohort", {"a"}, 0.0)
-    assert get_update(queue) == ([("nightly", 2), ("trial", 1)], ())
+    assert get_update(queue) == ([("trial", 1), ("nightly", 2)], ())
     queue.record_answers("cohort", {"b"}, 0.0)
     assert get_update(queue, held=("nightly", "trial")) == ([], ("trial",))
 

@@ -9,10 +9,13 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.discovery.pipeline import run_analysis
+from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.family_queries import validate_family_query
 from fedcausal.protocol.graph_document import TestKey, decode_graph, encode_graph
+from fedcausal.protocol.plans import iterate_derivations
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.queries.registry import check_answer
 from fedcausal.simulation.reference import PooledSites
@@ -49,6 +52,9 @@ class MutatedAnswers:
         self._answers = {}
         self.accepted_count = 0
 
+    def get_round_content(self, plan_round):
+        return self._sites.get_round_content(plan_round)
+
     def get_answers(self, keys):
         site = self._roster.sites[0]
         for key, arrays in zip(keys, self._sites.get_answers(keys), strict=True):
@@ -70,7 +76,7 @@ class MutatedAnswers:
 
 @pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("scenario_name", ["combined", "discrete_network"])
-def test_no_accepted_answer_of_one_site_makes_a_search_fail(scenario_name, seeds=range(25)):
+def test_no_accepted_answer_of_one_site_makes_a_search_or_its_plan_fail(scenario_name, seeds=range(25)):
     model = generate_model(
         get_scenario(scenario_name, site_count=3, variable_count=12, total_row_count=90_000), 1
     )
@@ -80,6 +86,10 @@ def test_no_accepted_answer_of_one_site_makes_a_search_fail(scenario_name, seeds
         source = MutatedAnswers(sites, roster, random.Random(seed))
         graph = run_analysis(roster, (), SearchSettings(), source, DecidedTests(), thread_count=1)
         assert decode_graph(encode_graph(graph)) == graph, seed
+        for sources, _ in iterate_derivations(roster):
+            if query := derive_plan_round(sources, source, thread_count=1).query:
+                # The other sites would refuse an invalid query.
+                validate_family_query(model.dictionary, query)
         accepted_count += source.accepted_count
     assert accepted_count > len(seeds)
 

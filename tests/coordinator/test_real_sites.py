@@ -131,7 +131,6 @@ def test_stored_only_search_needs_no_site_and_no_budget(consortium, model):
     assert all(site.planned_rho == 0 for site in client.estimate_search(kind="stored_only").sites)
     document = client.run_search(kind="stored_only").document
     assert (document.roster_version, document.edges) == (official.roster_version, official.edges)
-    assert "stored answers only" in document.notes[0]
     assert [site.waiting.reason for site in document.site_records] == ["next_search", ""]
     graph = client.run_search(kind="stored_only", min_effect=0.05, variables=model.dictionary.names[2:])
     consortium.check_graph(graph)

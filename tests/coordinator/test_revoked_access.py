@@ -6,14 +6,13 @@ import shutil
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
-from fedcausal.coordinator.searches.collection import AnswerCollector
+from fedcausal.coordinator.sites.exclusions import find_departure
 from fedcausal.coordinator.state.commands.searches import SubmitSearch
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, RecordOffer, get_offer_tag
 from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
@@ -235,13 +234,10 @@ def restore_state_with_withdrawn_site():
 
 def test_exclusion_says_that_a_withdrawal_is_from_the_backup():
     state = restore_state_with_withdrawn_site()
-    collector, site = (
-        AnswerCollector(SimpleNamespace(state=state), None, SearchSettings()),
-        state.sites["site"],
-    )
-    assert "backup" in collector.check_departure("site").detail
+    site = state.sites["site"]
+    assert "backup" in find_departure(state, "site").detail
     RecordOffer("site", "hash", b"key", site.offer, get_offer_tag(site)).apply(state)
-    assert collector.check_departure("site").detail == "the steward withdrew from the study"
+    assert find_departure(state, "site").detail == "the steward withdrew from the study"
 
 
 def test_site_that_may_have_rejoined_after_the_backup_counts_towards_the_quorum():

@@ -13,6 +13,7 @@ from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
+from fedcausal.queries.registry import get_query_price
 from fedcausal.transport.connection import Connection
 from fedcausal.transport.credentials import create_client_context
 from fedcausal.transport.tokens import create_token, hash_token
@@ -80,7 +81,10 @@ def test_answer_needs_its_signature_and_its_charge(cluster, create_site):
     assert get_site_status(cluster, site).noisy_record_count is None
     submit_answer(site, answer)
     status = get_site_status(cluster, site)
-    assert (status.ledger_entry_count, status.budgets) == (1, (api.CohortBudget(cohort_id, 0.01),))
+    assert (status.ledger_entry_count, status.budgets) == (
+        1,
+        (api.CohortBudget(cohort_id, get_query_price(site.answerers[cohort_id].cohort, CountQuery()).rho),),
+    )
     assert status.noisy_record_count is not None
 
 
@@ -119,7 +123,10 @@ def test_rotation_ends_the_old_token_and_keeps_the_ledger(cluster, create_site):
     ("alter_cohort", "cause"),
     [
         (lambda cohort: (cohort, cohort), "repeats a cohort id"),
-        (lambda cohort: (replace(cohort, variable_names=("absent",)),), "not in the dictionary"),
+        (
+            lambda cohort: (replace(cohort, variable_names=("absent",)),),
+            "not among the variables of its export",
+        ),
         (lambda cohort: (replace(cohort, variable_names=cohort.variable_names[::-1]),), "ascending"),
         (
             lambda cohort: (replace(cohort, noise_plan=replace(cohort.noise_plan, search_rho=float("nan"))),),

@@ -27,7 +27,8 @@ def graph(cluster, site):
 
 
 def read_test(cluster, graph, thresholds, endpoint=api.FIND_TESTS):
-    request = api.TestRequest((graph.edges[0].weakest_test.key,), thresholds)
+    key = next(edge.weakest_test.key for edge in graph.edges if edge.status == "adjacent")
+    request = api.TestRequest((key,), thresholds)
     [test] = endpoint.call(cluster.analyst, request, roster_version=graph.roster_version)
     return test.summary
 

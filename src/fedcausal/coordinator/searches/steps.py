@@ -153,8 +153,7 @@ class _Collection:
         """
         selected, epoch = {name: exports[0] for name, exports in candidates.items()}, get_epoch(today)
         shares = {
-            name: SiteShare(self._sites[name].offer.noisy_record_count or 1, frozenset())
-            for name in selected
+            name: SiteShare(self._sites[name].offer.noisy_record_count or 1, frozenset()) for name in selected
         }
 
         def is_quorum(names: set[str]) -> bool:

@@ -150,7 +150,9 @@ class TaskRunner:
                 return
             check_test_code_version(inspector.roster)
         # A verdict also depends on the pair's unconditional test, so that one is decided first.
-        all_keys = list(dict.fromkeys([*(TestKey(key.x, key.y) for key in keys), *keys]))
+        all_keys = list(
+            dict.fromkeys([*(TestKey(key.x, key.y) for key in keys), *map(inspector.resolve_key, keys)])
+        )
         for _, batch in build_batches(all_keys, inspector.roster.dictionary):
             undecided = batch.select_rows(~inspector.decided_tests.find_records(batch)[0])
             if len(undecided):
