@@ -2,6 +2,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec.structs import replace
 
 import fedcausal
 from fedcausal.client import SearchFailedError, build_test_frame, build_test_key
@@ -101,16 +102,9 @@ def test_exploratory_search_and_diff(client, graph):
     assert run_command(*arguments).decode_json()["state"] == "published"
     assert client.get_graph().search_id == graph.search_id
     diff = client.compare_graphs(graph.search_id, "large-effects")
-    # After the official search, a site's noise floor can refuse a query. The diff must then say so.
-    skipped_count = len(client.get_graph("large-effects").document.skipped_tests)
-    skip_descriptions = [
-        "Other row-level tests were skipped, for lack of quota or of stored answers: 0 before, 1 now.",
-        "The setting kind changed from official to exploratory.",
-    ]
-    assert diff.changes and skipped_count <= 1
-    assert sorted((change.kind, change.description) for change in diff.input_changes) == [
-        *(zip(["data", "settings"], skip_descriptions, strict=True) if skipped_count else ()),
-        ("settings", "The setting min_effect changed from 0.002 to 0.2."),
+    assert diff.changes
+    assert [(change.kind, change.description) for change in diff.input_changes] == [
+        ("settings", "The setting min_effect changed from 0.002 to 0.2.")
     ]
     assert len(
         run_command("graph", "diff", "latest", "large-effects", "--json").decode_json()["changes"]
@@ -120,12 +114,11 @@ def test_exploratory_search_and_diff(client, graph):
     assert "already ended" in run_command("search", "cancel", "large-effects").stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the official search's tables have reached a noise floor"
-)
-def test_exploratory_search_after_an_official_search_skips_no_test(client):
-    graph = client.run_search(search_id="no-skipped-tests", kind="exploratory", min_effect=0.2)
-    assert not graph.document.skipped_tests
+def test_exploratory_search_after_an_official_search_skips_no_test(client, graph):
+    spent_rhos = [site.spent_rho for site in client.list_sites()]
+    document = client.run_search(search_id="no-skipped-tests", kind="exploratory").document
+    assert replace(document, settings=graph.document.settings) == graph.document
+    assert not document.skipped_tests and [site.spent_rho for site in client.list_sites()] == spent_rhos
 
 
 def test_report_and_stability_outlast_the_timeout_of_one_pair(cluster, graph, tmp_path, monkeypatch):

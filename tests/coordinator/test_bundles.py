@@ -163,4 +163,7 @@ def test_bundle_has_the_plan_only_while_its_outside_contributor_consents(
         ]
         assert not bundle.read_plan_contents()
     assert {key.site for key in answers} == set(graph.sites)
+    assert all(
+        LocalGraph(path).explainer.explain_pair(edge.source, edge.target).tests for edge in graph.edges
+    )
     assert {key.query for key in answers} == set(SUMMARY_QUERIES.values())

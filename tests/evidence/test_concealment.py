@@ -19,7 +19,7 @@ from fedcausal.independence.inspection import Inspector
 from fedcausal.independence.segments import decode_segment
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.encoding import decode_arrays, encode_arrays
+from fedcausal.protocol.encoding import compute_digest, decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.protocol.test_keys import list_keys
@@ -53,7 +53,8 @@ def test_explanations_do_not_depend_on_the_withheld_answers(search, site):
     [key] = [key for key in bodies if (key.site, key.query) == (site.name, MomentQuery())]
     arrays = decode_arrays(bodies[key])
     gram = arrays["gram"] + np.random.default_rng(0).normal(0, 100, arrays["gram"].shape).astype(np.float32)
-    source = StoredAnswers(bodies | {key: encode_arrays(arrays | {"gram": gram})})
+    contents = {compute_digest(content): content for content in search.content.plan_contents}
+    source = StoredAnswers(bodies | {key: encode_arrays(arrays | {"gram": gram})}, contents)
     inspectors = search.inspector, Inspector(search.roster, source, DecidedTests(search.segments), 1)
 
     def explain_edges(inspector, withheld_sites):

@@ -63,7 +63,7 @@ def alter_fields(value, field=""):
 def test_every_altered_field_is_found(search, path, monkeypatch):
     """The fields are read from the bundle, so a new field or member is covered without a change here."""
     # As if the forger had recomputed the tests and the search: only the signatures can find the change.
-    for step in ("_check_tests", "_check_replay"):
+    for step in ("_check_plan", "_check_tests", "_check_replay"):
         monkeypatch.setattr(verification._Verifier, step, lambda _: verification.Check("", "passed", ""))
     members = read_members(search.write_bundle(path, answers=search.content.answers[:12]))
     assert verify_bundle(path, search.trusted_keys).outcome == "verified"

@@ -1,6 +1,7 @@
 import json
 import zipfile
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import encode_graph
-from fedcausal.protocol.queries import CountQuery, MomentQuery
+from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MomentQuery
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import Thresholds
 from tests.support.signed_search import create_cohort_key, run_small_search, sign_answer
@@ -61,7 +62,17 @@ def change_records(search, change):
 def test_untouched_bundle_is_verified(search, path):
     report = verify_bundle(search.write_bundle(path), search.trusted_keys)
     assert report.outcome == "verified", report
-    names = ["files", "roster and settings", "origin", "keys", "cohorts", "signatures", "tests", "replay"]
+    names = [
+        "files",
+        "roster and settings",
+        "origin",
+        "keys",
+        "cohorts",
+        "signatures",
+        "plan",
+        "tests",
+        "replay",
+    ]
     assert [check.name for check in report.checks] == names
     unauthenticated = verify_bundle(path)
     assert unauthenticated.outcome == "consistent" and "VERIFIED" not in unauthenticated.conclusion
@@ -188,7 +199,8 @@ def test_rounding_differences_are_tolerated(search, path):
 
     report = verify_bundle(search.write_bundle(path, test_segments=change_records(search, round_differently)))
     assert report.outcome == "consistent"
-    assert "91 within a relative tolerance" in report.checks[-2].summary
+    test_count = len(decode_segment(search.content.test_segments[0])[0])
+    assert f" {test_count} within a relative tolerance" in report.checks[-2].summary
 
 
 def test_omitted_test(search, path):
@@ -249,8 +261,13 @@ def test_changed_settings(search, path):
 
 def test_changed_record_count_in_the_roster(search, path):
     first, *others = search.roster.sites
-    first = replace(first, cohorts=(replace(first.cohorts[0], noisy_record_count=999_999),))
-    roster = Roster(search.roster.dictionary, (first, *others))
+    forged = replace(first, cohorts=(replace(first.cohorts[0], noisy_record_count=999_999),))
+    roster = replace(search.roster, sites=(forged, *others))
+    search.write_bundle(path, roster=roster, graph=replace(search.graph, roster_version=roster.version))
+    assert "its plan describe" in get_problems(path)["cohorts"]
+    field = b'"noisy_record_count":%d,'
+    content = encode_canonical(search.roster).replace(field % first.noisy_record_count, field % 999_999)
+    roster = msgspec.json.decode(content, type=Roster)
     assert "hashes to" in get_problems(search.write_bundle(path, roster=roster))["roster and settings"]
     search.write_bundle(path, roster=roster, graph=replace(search.graph, roster_version=roster.version))
     assert "the roster 999999" in get_problems(path)["signatures"]
@@ -267,10 +284,14 @@ def test_withheld_site_is_absent_and_named(search, path):
     report = verify_bundle(search.write_bundle(path, withheld_sites=[site]))
     outcomes = {check.name: check.outcome for check in report.checks}
     assert report.outcome == "incomplete" and site in report.conclusion
-    assert list(outcomes.values())[4:] == ["partial", "partial", "passed", "skipped"]
+    assert list(outcomes.values())[4:] == ["partial", "skipped", "partial", "passed", "skipped"]
     assert not report.checks[-3].summary.startswith("0 ")
     content = path.read_bytes()
-    assert all((answer.body in content) == (answer.key.site != site) for answer in search.content.answers)
+    for answer in search.content.answers:
+        is_expected = answer.key.site != site and answer.key.query in SUMMARY_QUERIES.values()
+        assert (answer.body in content) == is_expected
+    with BundleReader(path) as bundle:
+        assert not bundle.read_plan_contents()
 
 
 def test_every_site_withheld(search, path):

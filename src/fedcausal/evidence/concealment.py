@@ -81,6 +81,11 @@ class Concealment:
         return replace(finding, weakest_test=test, flags=_conceal_flags(finding.flags))
 
 
+def list_plan_withholders(roster: Roster, withheld_sites: Collection[str]) -> list[str]:
+    """Return the withheld sites that the plan was derived from. With any, a bundle has no plan."""
+    return [name for name in roster.list_plan_contributors() if name in withheld_sites]
+
+
 def is_standard(thresholds: Thresholds) -> bool:
     return (
         thresholds.alpha in _STANDARD_ALPHAS

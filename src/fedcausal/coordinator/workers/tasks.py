@@ -19,7 +19,7 @@ from fedcausal.discovery.result import Progress
 from fedcausal.effects.fit import advance_fit, read_answers
 from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.effects.planning import prepare_fits
-from fedcausal.evidence.bundle.answer_selection import list_plan_withholders, select_answers
+from fedcausal.evidence.bundle.answer_selection import select_answers
 from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
@@ -202,8 +202,7 @@ class TaskRunner:
         def read_test_segments() -> Iterable[bytes | memoryview]:
             return unpack_segments(self._channel.read_segments(task.graph.roster.test_segments))
 
-        has_plan = not list_plan_withholders(roster, task.withheld_sites)
-        plan_digests = [item.content_digest for item in roster.plan_rounds.values() if has_plan]
+        plan_digests = [item.content_digest for item in roster.plan_rounds.values()]
         irregular_names = None
         if 0 < sum(s.name in task.withheld_sites for s in roster.sites) < len(
             roster.sites
@@ -217,7 +216,7 @@ class TaskRunner:
             roster=roster,
             keys=task.keys,
             withheld_sites=task.withheld_sites,
-            answers=select_answers(answers, roster, read_test_segments(), has_plan, fit_keys),
+            answers=select_answers(answers, roster, read_test_segments(), fit_keys),
             test_segments=read_test_segments(),
             signing=task.signing,
             irregular_names=irregular_names,

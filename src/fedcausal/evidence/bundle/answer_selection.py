@@ -20,22 +20,13 @@ _FIRST_SELECTED_TEST_CODE_VERSION = 3
 _MAX_TABLE_VARIABLE_COUNT, _MAX_TABLE_CELL_COUNT = 8, 4096
 
 
-def list_plan_withholders(roster: Roster, withheld_sites: Collection[str]) -> list[str]:
-    """Return the withheld sites that the plan was derived from. With any, the bundle has no plan."""
-    return [name for name in roster.list_plan_contributors() if name in withheld_sites]
-
-
 def select_answers(
     answers: Iterable[SignedAnswer],
     roster: Roster,
     test_segments: Iterable[bytes | memoryview],
-    has_plan: bool = True,
     fit_keys: Collection[AnswerKey] = (),
 ) -> Iterator[SignedAnswer]:
-    """Yield the earliest answer to each query that the graph, its plan or one of its fits rests on.
-
-    A family answer quotes its query, so it needs `has_plan`.
-    """
+    """Yield the earliest answer to each query that the graph, its plan or one of its fits rests on."""
     if roster.test_code_version < _FIRST_SELECTED_TEST_CODE_VERSION:
         yield from answers
         return
@@ -46,7 +37,7 @@ def select_answers(
         key = answer.key
         if key.query not in query_ids:
             query_ids[key.query] = compute_query_id(key.query)
-        own_ids = cohorts[key.site, key.cohort_id][0].query_ids if has_plan else ()
+        own_ids = cohorts[key.site, key.cohort_id][0].query_ids
         is_used = query_ids[key.query] in shared_ids or query_ids[key.query] in own_ids or key in fit_keys
         if is_used and key not in seen_keys:
             seen_keys.add(key)

@@ -12,12 +12,13 @@ import msgspec
 
 from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME, encode_search_inputs
-from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.concealment import Concealment, list_plan_withholders
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.independence.segments import decode_segment, encode_segment
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.endorsement import BundleKey, Endorsement
+from fedcausal.protocol.epochs import PLAN_ROUNDS
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
@@ -93,7 +94,7 @@ class BundleContent:
     test_segments: Iterable[bytes | memoryview]
     signing: Signing | None = None
     irregular_names: tuple[str, ...] | None = None
-    # Each encoded `RoundContent` of the roster, unless it was derived from a withheld site.
+    # Each encoded `RoundContent` of the roster. The bundle omits them if a contributor is withheld.
     plan_contents: Iterable[bytes] = ()
     # The finished fits that apply to the roster and have no withheld site. `answers` has theirs too.
     fits: Sequence[Fit] = ()
@@ -140,12 +141,15 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
     yield SETTINGS_NAME, msgspec.json.format(msgspec.json.encode(content.graph.settings))
     yield KEYS_NAME, msgspec.json.format(msgspec.json.encode(sorted(content.keys)))
     answers: Iterable[SignedAnswer] = (a for a in content.answers if a.key.site not in content.withheld_sites)
+    has_plan = not list_plan_withholders(content.roster, content.withheld_sites)
+    # An answer quotes its query.
+    answers = (a for a in answers if has_plan or getattr(a.key.query, "round", None) not in PLAN_ROUNDS)
     if content.format_version == 1:
         answers = list(answers)
         yield SEARCH_INPUTS_NAME, encode_search_inputs(content.roster, {a.key: a.body for a in answers})
     for index, group in enumerate(_group_answers(answers)):
         yield f"{ANSWER_PREFIX}{index:06d}.msgpack", msgspec.msgpack.encode(group)
-    for index, plan_content in enumerate(content.plan_contents):
+    for index, plan_content in enumerate(content.plan_contents if has_plan else ()):
         yield f"{PLAN_PREFIX}{index:06d}.msgpack", plan_content
     for index, fit in enumerate(content.fits):
         yield f"{FIT_PREFIX}{index:06d}.json", encode_fit(fit)

@@ -4,9 +4,8 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from fedcausal.evidence.bundle.answer_selection import list_plan_withholders
 from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, TEST_PREFIX, BundleReader
-from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.concealment import Concealment, list_plan_withholders
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector

@@ -3,8 +3,8 @@
 from collections.abc import Collection, Mapping
 
 from fedcausal.discovery.planning import derive_plan_round
-from fedcausal.evidence.bundle.answer_selection import list_plan_withholders
 from fedcausal.evidence.bundle.stored_answers import CheckedAnswers
+from fedcausal.evidence.concealment import list_plan_withholders
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import format_count, join_names
 from fedcausal.protocol.answers import AnswerKey

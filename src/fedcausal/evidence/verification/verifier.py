@@ -172,9 +172,7 @@ class _Verifier:
             return
         steps: dict[str, Callable[[], Check]] = {"signatures": self._check_signatures}
         if is_recomputable(self._roster):
-            steps["plan"] = lambda: check_plan(
-                self._roster, self._bodies, self._contents, self._withheld_sites
-            )
+            steps["plan"] = self._check_plan
         steps["tests"] = self._check_tests
         if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
@@ -265,6 +263,9 @@ class _Verifier:
         answers = (answer for name in names for answer in self._bundle.read_answers(name))
         check, self._bodies = check_signatures(answers, self.keys, self._roster, self._withheld_sites)
         return check
+
+    def _check_plan(self) -> Check:
+        return check_plan(self._roster, self._bodies, self._contents, self._withheld_sites)
 
     def _check_tests(self) -> Check:
         if not is_recomputable(self._roster):
