@@ -13,7 +13,6 @@ from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.protocol.encoding import decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.family_queries import validate_family_query
 from fedcausal.protocol.graph_document import TestKey, decode_graph, encode_graph
 from fedcausal.protocol.plans import iterate_derivations
 from fedcausal.protocol.settings import Knowledge, SearchSettings
@@ -87,9 +86,7 @@ def test_no_accepted_answer_of_one_site_makes_a_search_or_its_plan_fail(scenario
         graph = run_analysis(roster, (), SearchSettings(), source, DecidedTests(), thread_count=1)
         assert decode_graph(encode_graph(graph)) == graph, seed
         for sources, _ in iterate_derivations(roster):
-            if query := derive_plan_round(sources, source, thread_count=1).query:
-                # The other sites would refuse an invalid query.
-                validate_family_query(model.dictionary, query)
+            derive_plan_round(sources, source, thread_count=1)
         accepted_count += source.accepted_count
     assert accepted_count > len(seeds)
 

@@ -35,8 +35,11 @@ def read_test(cluster, graph, thresholds, endpoint=api.FIND_TESTS):
 
 @pytest.mark.parametrize("endpoint", [api.FIND_TESTS, api.DECIDE_TESTS], ids=["find", "decide"])
 def test_reads_cannot_bisect_a_concealed_statistic(cluster, site, graph, endpoint):
-    bound = read_test(cluster, graph, Thresholds()).effect_lower
-    probes = [Thresholds(min_effect=bound + offset) for offset in (-1e-4, 1e-4)]
+    bounds = [0.0, 0.999]
+    while bounds[1] - bounds[0] > 1e-4:
+        middle = sum(bounds) / 2
+        bounds[read_test(cluster, graph, Thresholds(min_effect=middle)).verdict != "dependent"] = middle
+    probes = [Thresholds(min_effect=bound) for bound in bounds]
     assert len({read_test(cluster, graph, probe, endpoint).verdict for probe in probes}) == 2
     site.send_offer(allows_evidence_bundles=False)
     probes += [Thresholds(alpha=1e-9), Thresholds(max_undetected_effect=0.001)]

@@ -17,6 +17,7 @@ from fedcausal.protocol.dictionary import Derivation
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.plans import encode_round_content
+from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import ExcludedSite, RosterSite, WaitingRecords
 from fedcausal.protocol.settings import override_settings
 from fedcausal.transport import credentials
@@ -65,7 +66,8 @@ def test_every_altered_field_is_found(search, path, monkeypatch):
     # As if the forger had recomputed the tests and the search: only the signatures can find the change.
     for step in ("_check_plan", "_check_tests", "_check_replay"):
         monkeypatch.setattr(verification._Verifier, step, lambda _: verification.Check("", "passed", ""))
-    members = read_members(search.write_bundle(path, answers=search.content.answers[:12]))
+    counts = [answer for answer in search.content.answers if answer.key.query == CountQuery()]
+    members = read_members(search.write_bundle(path, answers=[*counts, *search.content.answers[1:6]]))
     assert verify_bundle(path, search.trusted_keys).outcome == "verified"
     manifest, altered_count = json.loads(members[MANIFEST_NAME]), 0
     for name, content in members.items():

@@ -26,7 +26,7 @@ async def allows_evidence(store: Store, site_name: str) -> bool:
 
 
 async def conceal_roster(store: Store, roster_version: str, view: RosterView) -> RosterView:
-    names = sorted(store.state.get_roster(roster_version).cohort_ranges)
+    names = store.state.get_roster(roster_version).list_evidence_sites()
     return replace(
         view, withheld_sites=tuple([name for name in names if not await allows_evidence(store, name)])
     )

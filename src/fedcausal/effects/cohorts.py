@@ -75,6 +75,8 @@ class Consortium:
     def __init__(self, roster: Roster, source: AnswerSource, withheld_sites: Collection[str] = ()) -> None:
         self.roster, self.dictionary, self.source = roster, roster.dictionary, source
         self._withheld_sites = withheld_sites
+        # The plan's coefficients come from its contributors' answers, so it is withheld with any of them.
+        self.has_plan = set(withheld_sites).isdisjoint(roster.list_plan_contributors())
         self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
         self._site_variables = {site.name: site.variable_names for site in roster.sites}
 

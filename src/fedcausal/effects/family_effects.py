@@ -121,7 +121,7 @@ class FamilyEstimator:
 
     @cached_property
     def _queries(self) -> dict[str, FamilyQuery]:
-        rounds = self._consortium.roster.plan_rounds
+        rounds = self._consortium.roster.plan_rounds if self._consortium.has_plan else {}
         used_ids = {query_id for item in self._consortium.cohorts for query_id in item.cohort.query_ids}
         queries = {
             key: self._plans.get_round_content(item).query for key, item in rounds.items() if key in used_ids

@@ -47,7 +47,7 @@ async def _check_copy(context: Context, request: api.DeletionRequest, evidence: 
             f"search {graph.search_id!r} is published, so its deletion needs the evidence_digest of a "
             "complete bundle; use `fedcausal cluster archive` of the cluster's release"
         )
-    async with write_temporary_bundle(context, graph, conceals_contributors=False) as file:
+    async with write_temporary_bundle(context, graph) as file:
         if compute_evidence_digest(Path(file.name)) != request.evidence_digest:
             raise InputError(
                 f"evidence_digest is not that of the complete bundle of search {graph.search_id!r}; "

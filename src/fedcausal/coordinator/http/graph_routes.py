@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.consent import allows_evidence, conceal_graph
+from fedcausal.coordinator.consent import conceal_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
@@ -136,18 +136,12 @@ async def get_evidence_bundle(context: Context) -> Response:
 
 @asynccontextmanager
 async def write_temporary_bundle(
-    context: Context, graph: messages.GraphReference, conceals_contributors: bool = True
+    context: Context, graph: messages.GraphReference
 ) -> AsyncIterator[IO[bytes]]:
-    """`graph` names the withheld sites of its roster. The plan's other contributors are checked here."""
     keys, withheld_sites, answer_segments = [], list(graph.roster.withheld_sites), []
     roster, signing = await context.node.store.read_roster(graph.roster_version), None
     if roster.test_code_version >= FIRST_SIGNED_TEST_CODE_VERSION and context.state.bundle_key:
         signing = Signing(context.state.bundle_key, graph.search_id, graph.published_at)
-    if conceals_contributors:
-        contributors = roster.list_outside_contributors()
-        withheld_sites += [
-            name for name in contributors if not await allows_evidence(context.node.store, name)
-        ]
     for name, cohort_id in collect_cohorts(roster):
         cohort = context.state.sites[name].cohorts[cohort_id]
         keys.append(CohortKey(name, cohort_id, cohort.public_key, cohort.signature if signing else b""))
@@ -182,7 +176,7 @@ async def resolve_graph(context: Context, search_id: str | None = None) -> messa
     if context.has_quorum:
         return await conceal_graph(context.node.store, graph)
     # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.
-    site_names = tuple(sorted(context.state.get_roster(graph.roster_version).cohort_ranges))
+    site_names = context.state.get_roster(graph.roster_version).list_evidence_sites()
     return replace(graph, roster=replace(graph.roster, withheld_sites=site_names), fit_digests=())
 
 

@@ -155,6 +155,10 @@ class RosterState(msgspec.Struct):
     # Since format 8.
     plan_inputs: PlanInputs = PlanInputs()
 
+    def list_evidence_sites(self) -> tuple[str, ...]:
+        """Return its sites and its plans' contributors."""
+        return tuple(sorted({*self.cohort_ranges, *self.plan_inputs.cohort_ranges}))
+
 
 class Publication(msgspec.Struct, frozen=True):
     graph_digest: str

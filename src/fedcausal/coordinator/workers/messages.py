@@ -52,7 +52,8 @@ class Message(msgspec.Struct, frozen=True, tag=True):
 class RosterView(msgspec.Struct, frozen=True):
     digest: str
     test_segments: tuple[str, ...]
-    # A read conceals the statistics of every pair that one of these sites holds.
+    # A read conceals the statistics of every pair that one of these sites holds. A contributor to the plan
+    # that is not in the roster conceals only the plan.
     withheld_sites: tuple[str, ...] = ()
     # Of the roster's graphs. A concealed pair has verdicts under these, and under the standard ones.
     published_thresholds: tuple[Thresholds, ...] = ()

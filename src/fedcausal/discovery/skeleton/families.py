@@ -21,7 +21,7 @@ from fedcausal.independence.family.terms import (
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.numerics.linear_algebra import multiply
-from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Family, Feature, Missing
+from fedcausal.protocol.family_queries import MAX_MAGNITUDE, MAX_TERM_COUNT, Family, Feature, Missing
 from fedcausal.queries.family.person_time import build_rate_family
 
 # The relative precision of a quadratic, of a cubic, and of any higher polynomial or product.
@@ -111,7 +111,7 @@ def build_family(
         response=summary.get_response(response),
         terms=tuple(tuple(get_feature(*feature) for feature in term) for term in weights),
         link="logit" if summary.is_binary(child) else "identity",
-        coefficients=tuple(round(float(coefficients.get(term, 0.0)), 5) for term in ((), *weights)),
+        coefficients=tuple(_round_coefficient(coefficients.get(term, 0.0)) for term in ((), *weights)),
         optional=tuple(
             names[item]
             for item in sorted((members | regression.tested) - regression.required)
@@ -208,3 +208,8 @@ def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
             )
             masks[variable] = next((owner for owner in masks.values() if is_equal[owner]), variable)
     return masks
+
+
+def _round_coefficient(value: float) -> float:
+    """One site's absurd answer must not give a query that every site refuses."""
+    return round(float(np.clip(np.nan_to_num(value), -MAX_MAGNITUDE, MAX_MAGNITUDE)), 5)

@@ -83,6 +83,7 @@ class PairExplainer:
         self._roster = roster or (inspector.roster if inspector else None)
         self._inspector = inspector if inspector and is_recomputable(inspector.roster) else None
         self._fits = fits
+        self._withheld_sites = withheld_sites
         self._concealment = Concealment(self._roster, withheld_sites)
         self._graph = self._concealment.conceal_graph(graph)
         self._site_variables = {
@@ -111,9 +112,7 @@ class PairExplainer:
         # Imports numba, which the client does not need otherwise.
         from fedcausal.effects.estimator import EffectEstimator
 
-        return EffectEstimator(
-            self._roster, self._inspector.source, self._concealment.withheld_sites, self._fits
-        )
+        return EffectEstimator(self._roster, self._inspector.source, self._withheld_sites, self._fits)
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_pair(x, y, self._graph.variables)
