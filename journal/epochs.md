@@ -170,7 +170,17 @@ It also found plans that took a family answer down to a deviation of 6.3, by spl
 tenth are late, 2% hourly failures of 1 to 6 hours, a late joiner, a withdrawal, a retraction, a new variable, and a coordinator that asks for all that it can get.
 It runs in one process, and computes counts but no other answer or graph.
 
-SIMULATION_TABLE
+| Seed | 201 | 202 | 203 |
+|---|---|---|---|
+| Nights with a complete roster, of 1,826 | 1,826 | 1,826 | 1,826 |
+| Hours paused without a quorum | 7 | 2 | 3 |
+| Roster versions; plans | 162; 18 | 151; 17 | 142; 20 |
+| Most cohorts in a roster | 81 | 80 | 81 |
+| Longest wait of an added patient, in nights | 106 | 108 | 106 |
+| Most rho of a patient | 0.756 | 0.756 | 0.756 |
+| Most floors of a patient in an epoch; in all | 0.73; 3.78 | 0.73; 3.78 | 0.73; 3.78 |
+
+The first run of seed 203 failed. A site had refreshed between the two rounds of a plan, and its previous export served without the follow-up. Such a cohort is no longer used.
 
 Each night it asserts that a pause has no quorum, that every pinned answer is stored, that no patient is in two cohorts, and that a repeat needs no site.
 `test_five_years.py` also shows that hostile requests change no roster, and that other sites' failures change no charge of a site that stays up.

@@ -60,6 +60,7 @@ Sizes and times for a dictionary of 300 variables, of which the site has 120 (me
 The last two rows show why compression needs the padding.
 
 Since [epochs](epochs.md), the padding no longer shows the number of additions, and a small `--add` is uploaded only with the next day's entry. The table is from before that change.
+With 7 variables, nightly additions and yearly exports, the sealed copy has 94 kB on day 90, 296 kB on day 364, and 436 kB on the last day of the fifth year.
 
 ## Options that were not built
 

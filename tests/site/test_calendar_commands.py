@@ -4,9 +4,11 @@ import json
 import re
 import shutil
 
+import numpy as np
 import pytest
 
 from fedcausal.api.site_messages import compute_dictionary_digest, verify_ledger_entry
+from fedcausal.protocol.dictionary import FollowUp, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import DATE_FILE_VARIABLE, get_today
 from tests.site import test_steward_commands
@@ -14,7 +16,7 @@ from tests.site.test_kept_additions import EXTENDED_DICTIONARY
 from tests.site.test_steward_commands import write_export
 from tests.support.calendar import set_date
 from tests.support.fake_coordinator import get_refusal_reason
-from tests.support.site_harness import SCREENING_QUERIES, SEARCH_QUERIES, generate_columns
+from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, SEARCH_QUERIES, generate_columns
 from tests.support.site_steps import pay_for_offer, restart_site
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
@@ -290,3 +292,24 @@ def test_addition_that_is_repeated_after_a_replacement_stays_in_service(paid_sit
     run_command("snapshot", paid_site.path, tmp_path / "export.csv", "--replace")
     run_command("snapshot", paid_site.path, paths[1], "--add")
     assert restart_site(paid_site, coordinator).cohorts == (first, kept)
+
+
+def test_follow_up_time_is_released_only_after_its_approval(paid_site, coordinator, tmp_path):
+    def write_timed_export(name, first_id):
+        return write_export(tmp_path / name, first_id, days=np.arange(6000) % 700 + 1)
+
+    expected, follow_ups = coordinator.offer, [FollowUp("event", "days", 365.0)]
+    coordinator.dictionary = build_dictionary(DICTIONARY.variables, follow_ups=follow_ups)
+    assert "defines event otherwise" in run_command("approve", paid_site.path, "--yes")
+    assert "definition of event" in run_command("snapshot", paid_site.path, write_timed_export("new.csv", 0))
+    assert "6,000 records" in run_command("check", paid_site.path)
+    run_command("snapshot", paid_site.path, write_timed_export("night.csv", 10_000), "--add")
+    with pytest.raises(InputError, match="not approved"):
+        run_command("replace", paid_site.path, "--yes")
+    assert restart_site(paid_site, coordinator).dictionary_digests == expected.dictionary_digests
+    assert "last approval: event" in run_command("approve", paid_site.path, "--yes", "--variables", "all")
+    run_command("replace", paid_site.path, "--yes")
+    offer = pay_for_offer(paid_site, coordinator)
+    assert offer.definitions.follow_ups == tuple(follow_ups) and len(offer.cohorts) == 2
+    shutil.rmtree(paid_site.directory.cohorts_directory)
+    assert pay_for_offer(paid_site, coordinator) == offer
