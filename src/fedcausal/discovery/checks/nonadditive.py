@@ -1,6 +1,7 @@
-"""A test examines main effects. These checks keep it from separating a cause that acts through a product."""
+"""A test examines main effects. These checks cover the causes that act through a product."""
 
 from collections.abc import Iterator
+from itertools import combinations, product, starmap
 
 import numpy as np
 
@@ -17,6 +18,23 @@ def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         test = evidence.tests[x, y]
         if test.verdict == Verdict.INDEPENDENT and partner in test.key.given:
             yield Finding((x, y), UnresolvedReason.PRODUCT, (test.key,), partner)
+
+
+def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The effects of two causes share a factor that may be their product, which only a family adjusts for.
+
+    A few of those effects together can also stand in for a cause.
+    """
+    for causes, effects in evidence.orders.joint_causes:
+        for pair in starmap(evidence.sort_pair, combinations(effects, 2)):
+            test = evidence.tests[pair]
+            if test.verdict == Verdict.DEPENDENT and test.key.regression is None:
+                yield Finding(pair, UnresolvedReason.INTERACTION, (test.key,), causes[0])
+        for pair in starmap(evidence.sort_pair, product(causes, effects)):
+            test = evidence.tests[pair]
+            proxies = sorted(test.key.given.intersection(effects))
+            if test.verdict == Verdict.INDEPENDENT and len(proxies) > 1:
+                yield Finding(pair, UnresolvedReason.SUBSTITUTE, (test.key,), proxies[0])
 
 
 def check_squares(evidence: Evidence) -> Iterator[Finding[TestKey]]:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
-from fedcausal.discovery.checks.nonadditive import check_product_factors, check_squares
+from fedcausal.discovery.checks.nonadditive import check_joint_causes, check_product_factors, check_squares
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
@@ -145,6 +145,18 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                         )
 
 
+def check_block_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The curves of a main input can imitate a derived variable, up to a rest within their lack of fit."""
+    for derived, main_input in evidence.summary.main_inputs.items():
+        for y in evidence.order[evidence.order.index(derived) + 1 :]:
+            test, challenges = evidence.tests[derived, y], evidence.open_challenges.get((main_input, y), ())
+            is_excused = (
+                test.verdict == Verdict.INDEPENDENT and abs(test.effect) > parameters.CANDIDATE_Z * test.error
+            )
+            if is_excused and (keys := [item.key for item in challenges if derived in item.key.given]):
+                yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), main_input)
+
+
 def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """An earlier neighbour of a main input may be an effect of the derived variable, which no family
     tests.
@@ -209,9 +221,11 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_other_sets,
     check_precision,
     check_substitutes,
+    check_block_rivals,
     check_derived_variables,
     check_derived_effects,
     check_selectors,
     check_product_factors,
+    check_joint_causes,
     check_squares,
 )

@@ -5,7 +5,9 @@ test them given it. The corrections only change the order. Every claim still res
 See journal/hard-cases.md.
 """
 
+from collections.abc import Iterator
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +25,8 @@ Flags = NDArray[np.bool_]
 
 # A variable's variance is uncertain if moments may leave this share of a path through it.
 _MIN_UNADJUSTED_SHARE = 0.03
+# From this share on, moments cannot tell a mediator from a common effect.
+_MIN_MEDIATOR_SHARE = 0.3
 # Bounds the factor by which missing or clipped values change a variance.
 _MAX_VARIANCE_RATIO = 5.0
 # A model fits a correlation if it leaves this share of it, or this many standard errors.
@@ -36,6 +40,11 @@ _MAX_PATH_SHARE = 0.2
 _MAX_NEIGHBOUR_COUNT = 16
 
 
+class JointCauses(NamedTuple):
+    causes: list[int]
+    effects: list[int]
+
+
 def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
     """Return `order_correlations`, with the variance of each incomplete or clipped cause that fits best.
 
@@ -43,25 +52,62 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
     its neighbours vanishes at some variance of z, and those variances agree if z is the only common cause.
     `is_parent` is [effect, cause], of one sampled graph.
     """
-    starts, matrix, errors = summary.order_correlations
-    variances = np.ones(len(is_parent))
-    shares = summary.unadjusted_shares + [basis.omitted_share for basis in summary.bases]
-    for variable in np.flatnonzero(shares > _MIN_UNADJUSTED_SHARE).tolist():
-        if not summary.is_categorical(variable) and not summary.has_shapes(variable):
-            variances[variable] = _fit_variance(summary.order_correlations, is_parent, variable)
-    if (variances == 1).all():
-        return summary.order_correlations
+    starts, matrix, errors = correlations = summary.order_correlations
+    is_linked, variances, corrected = is_parent | is_parent.T, np.ones(len(is_parent)), matrix.copy()
+    for hub in np.flatnonzero(_measure_uncertain_shares(summary) > _MIN_UNADJUSTED_SHARE).tolist():
+        if not summary.is_categorical(hub) and not summary.has_shapes(hub):
+            neighbours = _select_neighbours(correlations, is_linked[hub], hub)
+            variances[hub] = _fit_variance(correlations, is_parent, hub, neighbours)
+    # A subgroup's variables share only the part of a common cause's variance that lies in their subgroup.
+    for selector in sorted(set(summary.selectors.values())):
+        is_member = np.array([summary.selectors.get(item) == selector for item in range(len(is_parent))])
+        for hub in np.flatnonzero((is_linked[is_member].sum(axis=0) > 2) & ~is_member).tolist():
+            members = _select_neighbours(correlations, is_linked[hub] & is_member, hub)
+            rows, variance = starts[members], _fit_variance(correlations, is_parent, hub, members)
+            paths = np.outer(matrix[starts[hub], rows], matrix[starts[hub], rows]) * (1 - np.eye(len(rows)))
+            corrected[np.ix_(rows, rows)] -= paths * (1 / variance - 1)
     deviations = np.sqrt(variances).repeat(np.diff(starts))
     owners = np.arange(len(variances)).repeat(np.diff(starts))
-    scaled = np.where(owners[:, None] == owners, matrix, matrix / np.outer(deviations, deviations))
+    scaled = np.where(owners[:, None] == owners, matrix, corrected / np.outer(deviations, deviations))
+    if (scaled == matrix).all():
+        return correlations
     identity = np.eye(len(matrix))
     repaired = repair_matrix(scaled - MIN_RESIDUAL_VARIANCE * identity, errors)
     return Correlations(starts, repaired + MIN_RESIDUAL_VARIANCE * identity, errors)
 
 
-def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int) -> float:
+def _measure_uncertain_shares(summary: Summary) -> Floats:
+    return np.asarray(summary.unadjusted_shares + [basis.omitted_share for basis in summary.bases])
+
+
+def advance_mediators(summary: Summary, order: list[int], is_parent: Flags, must_precede: Flags) -> list[int]:
+    """Return an equivalent order in which an incomplete variable precedes two parents that it may separate.
+
+    Reversing a covered edge, whose ends have the same other parents, changes no independence (Chickering,
+    UAI 1995). A family can then test the two parents given the variable.
+    """
+    (starts, matrix, _), order, is_parent = summary.correlations, order.copy(), is_parent.copy()
+    for hub in np.flatnonzero(_measure_uncertain_shares(summary) > _MIN_MEDIATOR_SHARE).tolist():
+        parents = [item for item in order[: order.index(hub)] if is_parent[hub, item]]
+        if len(parents) < 2:
+            continue
+        *others, last = parents
+        row, (first, second) = matrix[starts[hub]], starts[[others[-1], last]]
+        is_covered = set(np.flatnonzero(is_parent[last]).tolist()) == set(others)
+        is_free = not must_precede[order[order.index(last) : order.index(hub)], hub].any()
+        if (
+            is_covered
+            and is_free
+            and _FIT_SHARE < row[first] * row[second] / matrix[first, second] < 1 / _FIT_SHARE
+        ):
+            order.remove(hub)
+            order.insert(order.index(last), hub)
+            is_parent[hub, last], is_parent[last, hub] = False, True
+    return order
+
+
+def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int, neighbours: list[int]) -> float:
     starts, matrix, errors = correlations
-    neighbours = _select_neighbours(correlations, is_parent[hub] | is_parent[:, hub], hub)
     if is_parent[np.ix_(neighbours, neighbours)].sum() < _MIN_REMOVED_COUNT:
         return 1.0
     is_ancestor, cells = compute_closure(is_parent.T), []
@@ -86,13 +132,22 @@ def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int) -> flo
 
 
 def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) -> Flags:
-    """Return `must_precede`, with two independent causes before the effects that share their product.
+    """Return `must_precede`, with two independent causes before the effects that share their product."""
+    must_precede = must_precede.copy()
+    for causes, effects in list_joint_causes(summary, is_parent):
+        is_later = compute_closure(must_precede)[np.ix_(effects, causes)].T
+        must_precede[np.ix_(causes, effects)] |= ~is_later
+    return must_precede
+
+
+def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCauses]:
+    """Yield two independent causes, and their effects that share one further factor, such as their product.
 
     A variable that depends on two independent ones is an ancestor of neither, unless paths cancel. A
     cancellation would not also leave one common factor among the effects.
     """
     starts, matrix, errors = summary.order_correlations
-    is_linked, must_precede = is_parent | is_parent.T, must_precede.copy()
+    is_linked = is_parent | is_parent.T
     first = matrix[np.ix_(starts[:-1], starts[:-1])]
     is_strong = np.abs(first) > _MIN_LOADING
     is_strong[list(summary.inputs)] = is_strong[:, list(summary.inputs)] = False
@@ -104,20 +159,28 @@ def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) ->
         )
         is_effect[[a, b]] = False
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
-        if not _is_dense(is_linked, (a, b), effects):
+        if not _is_dense(is_parent, (a, b), effects):
             continue
+        # Paths can cancel the correlation of a further effect with one cause.
+        is_effect |= (is_strong[a] | is_strong[b]) & (
+            2 * is_linked[effects].sum(axis=0) > max(len(effects), 4)
+        )
+        is_effect[[a, b]] = False
+        effects = _select_neighbours(summary.order_correlations, is_effect, a)
         effects = _find_factor_members(summary.order_correlations, is_parent, (a, b), effects)
-        if _is_dense(is_linked, (a, b), effects):
-            is_later = compute_closure(must_precede)[np.ix_(effects, [a, b])].T
-            must_precede[np.ix_([a, b], effects)] |= ~is_later
-    return must_precede
+        if _is_dense(is_parent, (a, b), effects):
+            yield JointCauses([a, b], effects)
 
 
-def _is_dense(is_linked: Flags, causes: tuple[int, int], effects: list[int]) -> bool:
-    """Return whether the graph has more edges among the variables than the two causes and a factor need."""
+def _is_dense(is_parent: Flags, causes: tuple[int, int], effects: list[int]) -> bool:
+    """Return whether the graph has more edges among the variables than the two causes and a factor need.
+
+    As many suffice if the graph already has the causes first.
+    """
     variables = [*causes, *effects]
     parameter_count = 2 * len(effects) + min(len(effects), len(effects) * (len(effects) - 1) // 2)
-    return len(effects) > 1 and is_linked[np.ix_(variables, variables)].sum() // 2 > parameter_count
+    is_reversed = is_parent[np.ix_(causes, effects)].any()
+    return len(effects) > 1 and is_parent[np.ix_(variables, variables)].sum() >= parameter_count + is_reversed
 
 
 def _find_factor_members(

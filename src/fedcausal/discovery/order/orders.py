@@ -8,7 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
-from fedcausal.discovery.order.hubs import add_joint_causes, correct_variances
+from fedcausal.discovery.order.hubs import (
+    JointCauses,
+    add_joint_causes,
+    advance_mediators,
+    correct_variances,
+    list_joint_causes,
+)
 from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.order.stepwise import Model
@@ -21,6 +27,8 @@ from fedcausal.numerics.randomness import draw_keys
 _GRAPH_COUNT = 48
 _SWEEP_COUNT = 5
 _CHAIN_COUNT = 8
+# One factor fits any three variables.
+_MIN_FACTOR_SIZE = 4
 
 
 @dataclass(frozen=True)
@@ -32,6 +40,8 @@ class Orders:
     is_parent: NDArray[np.bool_]
     # Like `positions`, with the samples whose parents are not fitted too.
     all_positions: NDArray[np.int16]
+    # Those with so many effects that their common factor is evident.
+    joint_causes: list[JointCauses]
 
     @cached_property
     def edge_shares(self) -> NDArray[np.float64]:
@@ -108,8 +118,14 @@ def summarize_orders(
         order.remove(variable)
         gains = np.append(0, np.cumsum(votes[order, variable]))
         order.insert(previous if gains[previous] == gains.max() else int(gains.argmax()), variable)
+    is_earlier = np.argsort(order, kind="stable")[:, None] > np.argsort(order, kind="stable")
+    is_edge = (is_parent | is_parent.transpose(0, 2, 1)).mean(axis=0) > 0.5
+    order = advance_mediators(summary, order, is_edge & is_earlier, must_precede)
     for derived in [variable for variable in order if variable in summary.inputs]:
         # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
         order.remove(derived)
         order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]))), derived)
-    return Orders(order, selected, is_parent, positions)
+    joint_causes = [
+        item for item in list_joint_causes(summary, pilot) if len(item.effects) >= _MIN_FACTOR_SIZE
+    ]
+    return Orders(order, selected, is_parent, positions, joint_causes)

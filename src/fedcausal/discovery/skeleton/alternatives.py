@@ -23,6 +23,8 @@ _MAX_TOGGLE_COUNT, _MIN_SHIFT = 6, 0.05
 _TOGGLE_COST = 0.1
 # A variable that correlates this much with one end may replace it without a link to the other.
 _MIN_COPY_CORRELATION = 0.6
+# The pooled matrix mispredicts the paths through a variable with this `unadjusted_shares`.
+_MIN_UNADJUSTED_SHARE = 0.3
 
 
 class Neighbourhoods(NamedTuple):
@@ -39,7 +41,7 @@ def list_alternative_sets(
     """Return the sets that could be the ancestors of the pair of `test`, and may separate it."""
     x, y, given, _ = test.key
     is_linked, is_ancestor, is_excluded = neighbourhoods
-    starts, matrix, _ = summary.correlations
+    starts, matrix, errors = summary.correlations
     is_similar: NDArray[np.bool_] = np.asarray(
         (np.abs(matrix[np.ix_(starts[[x, y]], starts[:-1])]) > _MIN_COPY_CORRELATION).any(axis=0)
     )
@@ -65,6 +67,14 @@ def list_alternative_sets(
         and item not in given
         and omitted_terms.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
     ]
+    # Nor can it predict the path through a selectively recorded parent, but it has the unadjusted correlation.
+    is_null = abs(matrix[starts[x], starts[y]]) < parameters.INDEPENDENT_Z * errors[starts[x], starts[y]]
+    if (
+        is_null
+        and not test.positions[0]
+        and (summary.unadjusted_shares[sorted(given)] > _MIN_UNADJUSTED_SHARE).any()
+    ):
+        biased.append(given.difference(optional))
     sets = [
         summary.add_selectors(item) - {x, y}
         for item in biased + _search_subsets(summary, test, optional, sampled)

@@ -150,7 +150,7 @@ class Evidence:
             matches = [item for item in family_tests[pair] if item.key.given & changed == given & changed]
             if matches:
                 test = choose_test(test, min(matches, key=lambda item: len(item.key.given ^ given)))
-            if not _shows_dependence(test):
+            if not _shows_dependence(test) and not self._are_inputs_excluded(test):
                 challenges[pair].append(test)
         for (y, x), tests in family_tests.items():
             # These families have the earlier variable as their response.
@@ -175,6 +175,31 @@ class Evidence:
         first = self.tests[key.pair]
         given = remove_refuted_rivals(self.summary, self.tests, first, key.given)
         return None if given == first.key.given else key._replace(given=given)
+
+    def _are_inputs_excluded(self, challenge: Test) -> bool:
+        """Return whether `challenge` replaces a derived `x` by inputs that have no effect given `x`.
+
+        Those inputs would need effects in just the proportions of the derivation, or a step at just its
+        threshold. The bounds of their own tests give about the probability of that coincidence.
+        """
+        (x, y, given, _), edge = challenge.key, self.tests[challenge.key.pair]
+        inputs, is_flag = self.summary.inputs.get(x, frozenset()) - edge.key.given, self.summary.is_binary(x)
+        if (
+            not self.summary.is_fixed(x, given)
+            or given - inputs - edge.key.given
+            or len(inputs) < 2 - is_flag
+        ):
+            return False
+        limit = abs(edge.effect) * (
+            parameters.MAX_FLAG_INPUT_SHARE if is_flag else parameters.MAX_INPUT_SHARE
+        )
+        tests = [self.tests[self.sort_pair(item, y)] for item in sorted(inputs)]
+        return all(
+            test.verdict == Verdict.INDEPENDENT
+            and x in test.key.given
+            and test.upper - test.lack_of_fit < limit
+            for test in tests
+        )
 
 
 def _shows_dependence(test: Test) -> bool:

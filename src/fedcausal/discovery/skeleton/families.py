@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping, Sequence, Set
+from functools import partial
 from itertools import combinations, product
 
 import numpy as np
@@ -88,11 +89,7 @@ def build_family(
                 weights[term] = _ADJUSTING_WEIGHTS[2]
     masks = _choose_masks(summary, regression)
     mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
-    kept = set(
-        sorted(weights, key=lambda term: (len(term), max(feature.position for feature in term)))[
-            : MAX_TERM_COUNT - len(mask_terms)
-        ]
-    )
+    kept = set(sorted(weights, key=partial(_rank_term, summary))[: MAX_TERM_COUNT - len(mask_terms)])
     weights = {term: value for term, value in weights.items() if term in kept} | dict.fromkeys(
         mask_terms, _ADJUSTING_WEIGHTS[0]
     )
@@ -135,6 +132,15 @@ def build_family(
     )
 
 
+def _rank_term(summary: Summary, term: Term) -> tuple[int, int]:
+    """A family with too many terms keeps the main features, then the products, then the low degrees."""
+    position = max(feature.position for feature in term)
+    if len(term) > 1:
+        return (2, 0) if position else (1, 0)
+    degree = position - summary.bases[term[0].variable].main_count + 2
+    return (0, position) if degree < 2 else (2, degree - 2)
+
+
 def _choose_main_terms(
     summary: Summary, tested: frozenset[int], members: frozenset[int], is_detailed: bool
 ) -> dict[Term, float]:
@@ -162,29 +168,31 @@ def _choose_products(
     known_pairs: Mapping[frozenset[int], int],
     is_detailed: bool,
 ) -> dict[Term, float]:
-    """`strengths` has the variance that each member adds to the predictor.
-    `known_pairs` come first, by their priority.
+    """`strengths` has the variance that each member adds to the predictor. `known_pairs` come first, by
+    their priority.
 
-    Effects of two causes can take over their strength, so a member counts with at least its own correlation.
-    The product of two close correlates is nearly a sum of their squares.
+    Other effects of a product can take over the strength of its factors. So one product each is chosen by
+    the members' own correlations, with the child and with all variables.
     """
     starts, matrix, _ = summary.correlations
-    shares = {
-        item: max(value * summary.deviations[child] ** 2, matrix[starts[child], starts[item]] ** 2)
-        for item, value in strengths.items()
-    }
-    ranks = {
-        (a, b): (
-            known_pairs.get(frozenset((a, b)), 0),
-            shares[a] * shares[b] * (1 - abs(matrix[starts[a], starts[b]])) ** 4,
-        )
+    pairs = [
+        (a, b)
         for a, b in combinations(strengths, 2)
         if summary.selectors.get(a) != b and summary.selectors.get(b) != a
-    }
+    ]
+    pairs.sort(key=lambda pair: -strengths[pair[0]] * strengths[pair[1]])
+    squares = {item: matrix[starts[item], starts[:-1]] ** 2 for item in strengths}
+    selected = pairs[:1]
+    for sizes in (
+        {item: row.sum() - 1 for item, row in squares.items()},
+        {item: row[child] for item, row in squares.items()},
+    ):
+        # The product of two close correlates is nearly a sum of their squares.
+        ranks = {(a, b): sizes[a] * sizes[b] * ((1 - np.sqrt(squares[a][b])) ** 2) ** 2 for a, b in pairs}
+        selected += sorted(ranks, key=ranks.__getitem__)[-1:]
+    selected = sorted(dict.fromkeys(selected + pairs), key=lambda pair: -known_pairs.get(frozenset(pair), 0))
     weights: dict[Term, float] = {}
-    for first, second in sorted(ranks, key=ranks.__getitem__, reverse=True)[
-        : parameters.PRODUCT_COUNT // (1 if is_detailed else 2)
-    ]:
+    for first, second in selected[: parameters.PRODUCT_COUNT // (1 if is_detailed else 2)]:
         # The levels of two discrete variables can interact in any pattern.
         is_table = all(summary.dictionary.variables[item].is_discrete for item in (first, second))
         counts = [

@@ -135,7 +135,7 @@ def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
 
     A family is unbiased if the model of either end is right.
     """
-    summary, values = evidence.summary, {}
+    summary, values = evidence.summary, dict[Regression, float]()
     for (x, y), test in evidence.tests.items():
         is_open = (
             test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)

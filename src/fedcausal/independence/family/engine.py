@@ -14,7 +14,6 @@ import numpy as np
 
 from fedcausal.independence.description import INTERVAL_Z, SiteEffect, TestDescription
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, decode_design
-from fedcausal.independence.family.parameters import MAX_MEAN_SHIFT
 from fedcausal.independence.family.site_estimates import (
     build_record,
     group_by_site,
@@ -243,10 +242,7 @@ class FamilyEngine:
 
     def _build_record(self, key: TestKey, feature: _Feature) -> Records:
         record = build_record(feature.estimate, compute_notable_effect(self._summary, key.x, key.y))
-        if (
-            max(self._summary.mean_shifts[key.x, key.y], self._summary.mean_shifts[key.y, key.x])
-            > MAX_MEAN_SHIFT
-        ):
+        if self._summary.is_truncated(key.x, key.y):
             record["limitations"] |= CANNOT_SEPARATE
         positions = feature.estimate.position, feature.family.response.position
         record["x_position"], record["y_position"] = positions if key.x < key.y else positions[::-1]

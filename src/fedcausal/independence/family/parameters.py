@@ -101,6 +101,11 @@ MAX_CANCELLATION = 0.06
 # Any share suffices if the bound given the parents is under this share of a notable effect.
 SMALL_SHARE = 0.8
 
+# A derived variable has an edge if its inputs' bounds given it are under this share of its effect. A smooth
+# effect of a flag's input leaves far more than the second share.
+MAX_INPUT_SHARE = 0.08
+MAX_FLAG_INPUT_SHARE = 0.25
+
 # Sampled graphs
 
 # An edge of this share of the samples may lie on a path, and one of the second share may be real.

@@ -30,6 +30,10 @@ if TYPE_CHECKING:
 
 # A polynomial is in the pooled matrix if its correlation with a first feature exceeds this by 5 errors.
 _MIN_CURVE_CORRELATION = 0.02
+# A normal variable correlates 0.8 with a threshold at its median, and 0.6 with a logistic mask of slope 2.
+_MIN_MASK_CORRELATION = 0.7
+# A variable that is recorded more often than this leaves the other most of its range.
+_MAX_TRUNCATED_SHARE = 0.8
 
 
 @dataclass(frozen=True)
@@ -165,6 +169,12 @@ class Summary:
         if self.is_binary(response.variable):
             return Levels(self.dictionary.names[response.variable])
         return self.bases[response.variable].features[response.position]
+
+    def is_truncated(self, x: int, y: int) -> bool:
+        """Return whether one of the variables nearly determines where the other is recorded."""
+        share = min(self.observed_shares[x, y], self.observed_shares[y, x], _MAX_TRUNCATED_SHARE)
+        shift = max(self.mean_shifts[x, y], self.mean_shifts[y, x])
+        return bool(shift * np.sqrt(share / (1 - share)) > _MIN_MASK_CORRELATION)
 
     def has_follow_up(self, variable: int) -> bool:
         return self.bases[variable].max_outcome > 0
