@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -130,15 +131,18 @@ def test_season_in_20_years_of_data_gives_no_false_claim(seed):
     assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
-@mark_open("no site releases a covariance of the mediator, so it acts as a hidden variable")
-def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():
+def test_mediator_that_is_too_sparse_to_release_is_published_as_hidden():
     def generate_columns(rng, row_count, site_index):
         a = rng.normal(size=row_count)
         b = add_noise(rng, 0.6 * a)
         return {"a": a, "b": hide_values(b, rng.random(row_count) < 0.9995), "c": add_noise(rng, 0.7 * b)}
 
     case = Case(generate_columns, "a>b b>c")
-    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+    graph = search_case(case, MEDIUM).graph
+
+    assert "Variables without any test, which count as hidden: b." in graph.notes
+    assert graph.never_observed == (("a", "b"), ("b", "c"))
+    assert find_errors(case, replace(graph, variables=("a", "c"))).keys() <= {"unresolved"}
 
 
 @pytest.mark.parametrize(

@@ -2,14 +2,12 @@
 
 from functools import cache
 
-import numpy as np
 import pytest
 
 from benchmarks.scoring import get_marks
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import create_random_network
 from testbed.accuracy_harness import build_study
-from testbed.moment_studies import Study
 from tests.accuracy.test_known_errors import mark_open
 
 
@@ -40,14 +38,13 @@ def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposit
 def compute_marks_around_addition(network_seed):
     """Return the (end, mark) pairs other than circles, before and after the site grows by a quarter."""
     case = create_random_network("linear", 15, network_seed)
-    cohorts = [
-        case.generate(np.random.default_rng(seed), row_count, 0)
-        for seed, row_count in enumerate((100_000, 25_000))
-    ]
-    return [
-        {item for item in get_marks(study.search_graph().edges).items() if item[1] != "circle"}
-        for study in (Study(cohorts[:1]), Study(cohorts, site_indices=[0, 0]))
-    ]
+    dictionary, tables = build_study(case, (100_000, 25_000), seed=1)
+    first, added = tables.values()
+    sites = PooledSites(dictionary, {"site": first}, 0, thread_count=1)
+    graphs = [run_reference(sites).graph]
+    sites.add_cohort("site", added)
+    graphs.append(run_reference(sites).graph)
+    return [{item for item in get_marks(graph.edges).items() if item[1] != "circle"} for graph in graphs]
 
 
 UNSTABLE_SEEDS = 11, 18, 20, 22

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
+from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import add_noise, create_random_network, draw_binary
-from testbed.accuracy_harness import Case, search_case
-from testbed.moment_studies import Study
+from testbed.accuracy_harness import Case, build_study, search_case
 from tests.accuracy.test_known_errors import mark_open
 from tests.accuracy.test_known_instability import get_claims
 
@@ -45,7 +45,11 @@ def test_weak_effect_beside_shared_causes_is_adjacent(cause_count):
 
 @mark_open("at 10,000 records, the replicates of one draw do not cover another draw")
 def test_another_noise_draw_reverses_no_claim_in_a_small_study():
-    columns = create_random_network("latent", 25, 30438).generate(np.random.default_rng(0), 10_000, 0)
-    first, second = (get_claims(Study([columns], noise_seed=seed).search_graph()) for seed in range(2))
+    case = create_random_network("latent", 25, 30438)
+    columns = case.generate(np.random.default_rng(0), 10_000, 0)
+    study = build_study(Case(lambda *_: columns, case.edges), (10_000,), 0)
+    first, second = (
+        get_claims(run_reference(PooledSites(*study, seed, thread_count=1)).graph) for seed in range(2)
+    )
     opposites = {"adjacent", "separated"}, {"tail", "arrow"}
     assert [key for key, claim in first.items() if {claim, second.get(key)} in opposites] == []

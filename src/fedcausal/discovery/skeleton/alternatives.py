@@ -110,6 +110,7 @@ def _list_block_sets(
             continue
         elif x == derived:
             yield from (given | {item} for item in sorted(inputs - given))
+            yield from (given | {item, main_input} for item in sorted(inputs - given) if len(inputs) > 2)
         elif x == main_input and derived not in given:
             yield given | {derived}
         elif x in inputs and x != main_input and derived in given:
