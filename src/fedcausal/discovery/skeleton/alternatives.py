@@ -67,7 +67,7 @@ def list_alternative_sets(
         and item not in given
         and omitted_terms.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
     ]
-    # Nor can it predict the path through a selectively recorded parent, but it has the unadjusted correlation.
+    # It mispredicts the path through a selectively recorded parent too, but has the unadjusted correlation.
     is_null = abs(matrix[starts[x], starts[y]]) < parameters.INDEPENDENT_Z * errors[starts[x], starts[y]]
     if (
         is_null
