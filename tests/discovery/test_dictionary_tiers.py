@@ -4,13 +4,12 @@ import msgspec
 import pytest
 
 from fedcausal.api.site_messages import compute_dictionary_digest
-from fedcausal.discovery.engine import search_graph
 from fedcausal.protocol.dictionary import Dictionary, Tier
 from fedcausal.protocol.dictionary_file import format_dictionary, read_dictionary
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.settings import Knowledge, SearchSettings
-from testbed.search.cases import create_dictionary, create_oracle, format_edges
+from fedcausal.protocol.settings import Knowledge
+from testbed.search.cases import create_dictionary, create_oracle, format_edges, run_search
 
 
 def read_text(directory, text):
@@ -22,7 +21,7 @@ def search_with_tiers(edges, tier_numbers, algorithm="fci", **knowledge):
     oracle, names = create_oracle(edges)
     tiers = tuple(Tier(*item) for item in sorted(tier_numbers.items()))
     dictionary = msgspec.structs.replace(create_dictionary(names), tiers=tiers)
-    return search_graph(oracle, dictionary, SearchSettings(algorithm, knowledge=Knowledge(**knowledge)))
+    return run_search(oracle, dictionary=dictionary, algorithm=algorithm, knowledge=Knowledge(**knowledge))
 
 
 def test_column_is_read_as_spreadsheets_save_it_and_survives_a_round_trip(tmp_path):

@@ -1,7 +1,5 @@
 """Marks that rest on knowledge alone."""
 
-from dataclasses import replace
-
 import pytest
 
 from fedcausal.protocol.settings import Knowledge
@@ -21,9 +19,11 @@ def test_pc_directs_no_path_that_the_knowledge_rules_out(edges, forbidden):
     assert any("the knowledge rules out" in conflict.description for conflict in result.conflicts)
 
 
-def test_pair_that_only_replicates_list_has_the_arrowhead_of_its_tiers():
-    tester = create_gaussian_tester(create_weights("ab", {"ab": 0.009}))
-    knowledge = Knowledge(tiers=(("a",), ("b",)))
-    (edge,) = run_search(replace(tester, standard_error=0.003), list("ab"), knowledge=knowledge).edges
-    assert "too many replicates keep an edge" in edge.status_reason
-    assert (edge.target_mark, edge.target_reason.rule) == ("arrow", "knowledge_tier")
+def test_unresolved_pair_has_the_arrowhead_of_its_tiers():
+    tester = create_gaussian_tester(create_weights("ab", {"ab": 0.01}))
+    (edge,) = run_search(tester, list("ab"), knowledge=Knowledge(tiers=(("a",), ("b",)))).edges
+    assert (edge.status, edge.target_mark, edge.target_reason.rule) == (
+        "unresolved",
+        "arrow",
+        "knowledge_tier",
+    )

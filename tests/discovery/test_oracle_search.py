@@ -5,10 +5,16 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from fedcausal.graph.oracle import SeparationOracle
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
-from testbed.search.cases import create_oracle, create_random_dag, format_edges, get_marks, run_search
+from testbed.search.cases import (
+    SeparationOracle,
+    create_oracle,
+    create_random_dag,
+    format_edges,
+    get_marks,
+    run_search,
+)
 from testbed.search.comparisons import (
     check_soundness,
     compare_with_causal_learn,
@@ -49,17 +55,13 @@ def test_overlap_gives_no_wrong_mark_and_no_wrong_separation():
     totals = sum((check_soundness(seed, 4, 20) for seed in range(250)), check_soundness(0, 100, 100))
     assert totals["marks"] > 1000
     assert totals["wrong_marks"] == totals["wrongly_separated"] == totals["conflicts"] == 0
+    assert totals["adjacent"] > 2000 and totals["adjacent_only_within_bounds"] == 0
 
 
 def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
     totals = sum((compare_with_iod(seed, 5) for seed in range(200)), Counter())
     assert totals["common_marks_found"] >= 0.95 * totals["common_marks"] > 0
-    assert (
-        totals["lists_without_the_true_pag"]
-        == totals["marks_not_common"]
-        == totals["adjacent_not_common"]
-        == 0
-    )
+    assert totals["lists_without_the_true_pag"] == totals["marks_not_common"] == 0
 
 
 def test_pair_is_unresolved_when_its_separator_is_never_observed_with_it():

@@ -1,172 +1,87 @@
-"""What the replicates decide: marks, leanings, statuses and grades."""
+"""What the replicates decide: the support of edges and marks, leanings and grades."""
 
-from dataclasses import dataclass
+from dataclasses import replace
 
+import numpy as np
 import pytest
 
-from fedcausal.discovery.support import REPLICATE_COUNT
+from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.protocol.settings import Knowledge
-from fedcausal.protocol.tester import Verdict
 from testbed.search.cases import create_oracle, format_edges, run_search
+from testbed.search.gaussian import create_gaussian_tester, create_weights
+
+# The standard error of the testers, whose margin is 0.01.
+ERROR = 0.0025
 
 
-@dataclass
-class SwitchedOracle:
-    """Replicates 1 to `switched_count` read `other`, and the rest and the released data read `oracle`."""
+def search_pair(z_score, noise_share=0.0, **settings):
+    def set_noise_share(batch, records):
+        records["noise_share"] = noise_share
 
-    oracle: object
-    other: object
-    switched_count: int
-
-    def __getattr__(self, name):
-        return getattr(self.oracle, name)
-
-    def pool_correlations(self, replicate):
-        return (self.other if 0 < replicate <= self.switched_count else self.oracle).correlations
-
-    def run_tests(self, batch, replicates):
-        outcomes, is_switched = (
-            self.oracle.run_tests(batch),
-            (replicates > 0) & (replicates <= self.switched_count),
-        )
-        # The oracle's effect and its bounds are one array.
-        for column, values in zip(outcomes, self.other.run_tests(batch), strict=True):
-            column[is_switched] = values[is_switched]
-        return outcomes
+    tester = create_gaussian_tester(create_weights("ab", {"ab": z_score * ERROR}))
+    return run_search(replace(tester, edit_records=set_noise_share), list("ab"), **settings)
 
 
-def search_switched(edges, other_edges, switched_share, **settings):
-    (oracle, names), (other, _) = create_oracle(edges), create_oracle(other_edges)
+def search_collider(effect):
     return run_search(
-        SwitchedOracle(oracle, other, round(switched_share * REPLICATE_COUNT)), names, **settings
+        create_gaussian_tester(create_weights("abc", {"ab": effect, "cb": effect})), list("abc")
     )
 
 
-@pytest.mark.parametrize(("switched_share", "mark"), [(0, "arrow"), (0.1, "arrow"), (0.4, "circle")])
-def test_mark_with_too_little_support_is_a_circle_with_a_leaning(switched_share, mark):
-    edge = search_switched("a>b c>b", "a>b b>c", switched_share).edges[0]
+def test_precise_edge_and_mark_have_full_support():
+    edge = search_collider(0.5).edges[0]
 
-    assert (edge.status, edge.support, edge.grade) == ("adjacent", 1, None)
-    assert (edge.target_mark, edge.target_leaning) == (mark, "arrow")
-    assert edge.target_support == pytest.approx(1 - switched_share)
-    assert (edge.target_reason is None) == (mark == "circle")
+    assert (edge.status, edge.support, edge.undecided_share, edge.grade) == ("adjacent", 1, 0, None)
+    assert (edge.target_mark, edge.target_leaning, edge.target_support) == ("arrow", "arrow", 1)
     assert (edge.source_mark, edge.source_leaning, edge.source_support) == ("circle", None, None)
 
 
-def test_mark_that_only_replicates_give_is_a_leaning():
-    edge = search_switched("a>b b>c", "a>b c>b", 1).edges[0]
+def test_mark_with_too_little_support_is_a_circle_with_a_leaning():
+    edges = [search_collider(effect).edges[0] for effect in np.linspace(0.08, 0.16, 17)]
 
-    assert (edge.target_mark, edge.target_leaning, edge.target_support) == ("circle", "arrow", 1)
+    assert {(edge.target_mark, edge.target_leaning) for edge in edges} >= {
+        ("circle", "arrow"),
+        ("arrow", "arrow"),
+    }
+    for edge in edges:
+        assert edge.target_mark == "circle" or edge.target_support >= MIN_SUPPORT
+        assert (edge.target_reason is None) == (edge.target_mark == "circle")
 
 
 def test_mark_from_knowledge_needs_no_replicate():
-    knowledge = Knowledge(tiers=(("a",), ("b",)))
-    edge = search_switched("a>b", "a b", 0.5, knowledge=knowledge).edges[0]
+    (edge,) = search_pair(4, knowledge=Knowledge(tiers=(("a",), ("b",)))).edges
 
     assert (edge.target_mark, edge.target_support) == ("arrow", 1)
 
 
-@pytest.mark.parametrize(
-    ("switched_share", "status", "grade"),
-    [(0.1, "adjacent", None), (0.5, "unresolved", "possible"), (0.9, "unresolved", "doubtful")],
-)
-def test_edge_that_replicates_separate_is_unresolved_with_a_grade(switched_share, status, grade):
-    (edge,) = search_switched("a>b", "a b", switched_share).edges
+def test_support_grows_with_the_effect_and_counts_half_of_the_undecided_replicates():
+    edges = [search_pair(z_score).edges[0] for z_score in (3.6, 4.5, 5.5, 10)]
 
-    assert (edge.status, edge.grade) == (status, grade)
-    assert edge.support == pytest.approx(1 - switched_share)
-    assert (edge.doubtful_test is None) == (status == "adjacent")
+    assert [edge.status for edge in edges] == ["unresolved", "unresolved", "adjacent", "adjacent"]
+    assert [edge.doubtful_test is None for edge in edges] == [edge.grade is None for edge in edges]
+    assert [edge.grade for edge in edges] == ["possible", "possible", None, None]
+    assert 0 < edges[0].support < edges[1].support < edges[2].support < edges[3].support == 1
+    assert all(edge.undecided_share / 2 <= edge.support <= 1 - edge.undecided_share / 2 for edge in edges)
+    assert edges[1].undecided_share > 0.3
 
 
 def test_edge_that_only_overlap_leaves_unresolved_is_probable():
-    edges = run_search(*create_oracle("a>b b>c", sites="ab bc ac")).edges
+    edges = run_search(*create_oracle("a>b b>c", sites="ab bc")).edges
 
     assert {(edge.status, edge.grade) for edge in edges} == {("unresolved", "probable")}
 
 
-@dataclass
-class WrappedOracle:
-    oracle: object
-
-    def __getattr__(self, name):
-        return getattr(self.oracle, name)
-
-
-class InconclusiveOracle(WrappedOracle):
-    def run_tests(self, batch):
-        outcomes = self.oracle.run_tests(batch)
-        outcomes.verdict[:] = Verdict.INCONCLUSIVE
-        return outcomes
-
-
-@pytest.mark.parametrize(("switched_count", "is_borderline"), [(0, False), (1, True), (10, True)])
-def test_separation_that_some_replicates_cannot_decide_is_borderline(switched_count, is_borderline):
-    oracle, names = create_oracle("a b")
-
-    (separation,) = run_search(
-        SwitchedOracle(oracle, InconclusiveOracle(oracle), switched_count), names
-    ).separated
+@pytest.mark.parametrize(
+    ("z_score", "noise_share", "is_borderline"), [(0, 1, False), (3.3, 0, False), (3.3, 1, True)]
+)
+def test_separation_that_another_draw_of_the_noise_could_reverse_is_borderline(
+    z_score, noise_share, is_borderline
+):
+    (separation,) = search_pair(z_score, noise_share).separated
 
     assert separation.borderline == is_borderline
 
 
-def test_replicate_without_a_verdict_counts_half_and_confirms_no_edge():
-    oracle, names = create_oracle("a>b")
-
-    (edge,) = run_search(SwitchedOracle(oracle, InconclusiveOracle(oracle), 6), names).edges
-
-    assert (edge.status, edge.grade, edge.support, edge.undecided_share) == (
-        "unresolved",
-        "possible",
-        0.85,
-        0.3,
-    )
-
-
-def test_separation_that_most_replicates_cannot_decide_is_not_published():
-    oracle, names = create_oracle("a b")
-
-    result = run_search(SwitchedOracle(oracle, InconclusiveOracle(oracle), 11), names)
-
-    assert (format_edges(result.edges), result.separated) == ({"a o?o b"}, ())
-
-
-def test_separation_that_one_replicate_reverses_is_not_published():
-    result = search_switched("a b", "a>b", 1 / REPLICATE_COUNT)
-
-    assert (format_edges(result.edges), result.separated) == ({"a o?o b"}, ())
-
-
-@pytest.mark.parametrize(("noise_error", "status"), [(0.1, "adjacent"), (0.2, "unresolved")])
-def test_edge_that_another_draw_of_the_noise_could_separate_is_unresolved(noise_error, status):
-    class NoisyOracle(WrappedOracle):
-        def run_tests(self, batch, replicates):
-            outcomes = self.oracle.run_tests(batch)
-            return outcomes._replace(noise_error=outcomes.noise_error + noise_error)
-
-    oracle, names = create_oracle("a>b")
-
-    (edge,) = run_search(NoisyOracle(oracle), names).edges
-
-    assert (edge.status, edge.support) == (status, 1)
-
-
-def test_replicate_whose_order_proposes_the_edge_repeats_a_precise_separation():
-    class MisleadingOracle(WrappedOracle):
-        """The replicates' correlations join a and c, and do not relate them to b."""
-
-        def pool_correlations(self, replicate):
-            return (create_oracle("a>c b")[0] if replicate else self.oracle).correlations
-
-        def run_tests(self, batch, replicates):
-            outcomes = self.oracle.run_tests(batch)
-            # Without a dependence on b, a replicate has no reason of its own to condition on it.
-            is_hidden = (replicates > 0) & ((batch.x == 1) | (batch.y == 1))
-            outcomes.verdict[is_hidden], outcomes.effect[is_hidden] = Verdict.INDEPENDENT, 0
-            return outcomes
-
-    oracle, names = create_oracle("a>b b>c")
-
-    (separation,) = run_search(MisleadingOracle(oracle), names).separated
-
-    assert (separation.x, separation.y, separation.given) == ("a", "c", ("b",))
+@pytest.mark.parametrize(("noise_share", "expected"), [(0.1, "a o-o b"), (1, "a o?o b")])
+def test_edge_that_another_draw_of_the_noise_could_separate_is_unresolved(noise_share, expected):
+    assert format_edges(search_pair(5.5, noise_share).edges) == {expected}

@@ -1,13 +1,14 @@
-"""An edge is not certain if `max_depth` or a site's quota excludes a test that could separate it."""
+"""An edge is not certain if `max_depth` excludes a test that could separate it."""
+
+from functools import partial
 
 import pytest
 
-from fedcausal.discovery.engine import search_graph
-from fedcausal.protocol.graph_document import TestKey
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.discovery import engine
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from testbed.search.cases import (
     create_complete_case,
-    create_dictionary,
     create_oracle,
     format_edges,
     get_marks,
@@ -45,15 +46,17 @@ def test_max_depth_gives_no_false_adjacent_edge(max_depth):
     ],
     ids=["no_confounding", "discriminating_path"],
 )
-def test_no_mark_assumes_an_edge_whose_row_level_test_was_skipped(
-    dag, algorithm, pair, certain_edge, uncertain_edge
-):
-    oracle, names = create_oracle(dag)
-    arguments = oracle, create_dictionary(names), SearchSettings(algorithm=algorithm)
-    assert certain_edge in format_edges(search_graph(*arguments).edges)
+def test_no_mark_assumes_an_unresolved_edge(monkeypatch, dag, algorithm, pair, certain_edge, uncertain_edge):
+    def doubt_pair(evidence):
+        doubted = evidence.sort_pair(*map(names.index, pair))
+        yield Finding(doubted, UnresolvedReason.PARENTS, (evidence.tests[doubted].key,))
 
-    edges = search_graph(*arguments, list_skipped_tests=lambda: [TestKey(*pair, method="row_level")]).edges
+    oracle, names = create_oracle(dag)
+    assert certain_edge in format_edges(run_search(oracle, names, algorithm=algorithm).edges)
+    monkeypatch.setattr(engine, "decide_skeleton", partial(decide_skeleton, checks=[*ALL_CHECKS, doubt_pair]))
+
+    edges = run_search(oracle, names, algorithm=algorithm).edges
 
     assert uncertain_edge in format_edges(edges)
-    (skipped,) = (edge for edge in edges if edge.source + edge.target == pair)
-    assert (skipped.status, skipped.grade) == ("unresolved", "probable")
+    (doubted,) = (edge for edge in edges if edge.source + edge.target == pair)
+    assert (doubted.status, doubted.grade) == ("unresolved", "probable")

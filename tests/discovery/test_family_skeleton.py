@@ -1,38 +1,49 @@
 """The family skeleton, with privacy noise, on small generators with known graphs."""
 
-import pickle
-
 import numpy as np
 import pytest
-from experiments.family_method.graph import build_document
-from experiments.family_method.run import search_sites
+from msgspec.structs import replace
 
-from experiments.family_method import checks
-from fedcausal.discovery.skeleton.statuses import decide_skeleton
-from fedcausal.protocol.dictionary import Derivation, Subgroup
+from fedcausal.discovery.checks import pair_checks as checks
+from fedcausal.discovery.inputs import load_evidence, read_inputs
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
+from fedcausal.independence.verdicts import VerdictRule
+from fedcausal.protocol.dictionary import Derivation, Subgroup, Tier
 from fedcausal.protocol.graph_document import encode_graph
-from fedcausal.protocol.settings import Knowledge, SearchSettings
+from fedcausal.protocol.settings import Knowledge, Thresholds
 from fedcausal.protocol.tester import Verdict
-from fedcausal.simulation.reference import PooledSites
+from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import CASES, add_noise, draw_binary, hide_values
 from testbed.accuracy_harness import Case, build_study, find_errors
+from testbed.search.cases import format_edges
 
 ROW_COUNTS = (100_000, 20_000, 50_000)
 
 
 class Search:
+    """The tiers are the dictionary's, so the plan follows them."""
+
     def __init__(self, case, row_counts=ROW_COUNTS, seed=1, tiers=(), thread_count=1):
-        sites = PooledSites(*build_study(case, row_counts, seed), seed, thread_count=thread_count)
-        self.case, self.roster = case, sites.build_roster()[0]
-        self.evidence = search_sites(sites, Knowledge(tiers=tiers))
+        dictionary, tables = build_study(case, row_counts, seed)
+        numbers = sorted((name, number) for number, names in enumerate(tiers) for name in names)
+        dictionary = replace(dictionary, tiers=tuple(Tier(*item) for item in numbers))
+        result = run_reference(PooledSites(dictionary, tables, seed, thread_count=thread_count))
+        self.graph, self.roster, engine = (
+            result.graph,
+            result.inspector.roster,
+            result.inspector.load_engine(),
+        )
+        variables, knowledge = range(len(dictionary.names)), IndexedKnowledge(Knowledge(), dictionary)
+        rule = VerdictRule(len(variables), engine.compute_records, Thresholds())
+        self.evidence = load_evidence(read_inputs(engine, engine.compute_records), rule, knowledge, variables)
         self.skeleton = decide_skeleton(self.evidence)
-        self.graph = build_document(self.roster, SearchSettings(), self.skeleton)
 
     def get_pair(self, *names):
         return self.evidence.sort_pair(*map(self.roster.dictionary.get_index, names))
 
     def get_status(self, *names, omitted_check=None):
-        remaining = [check for check in checks.CHECKS if check is not omitted_check]
+        remaining = [check for check in ALL_CHECKS if check is not omitted_check]
         return decide_skeleton(self.evidence, remaining).statuses[self.get_pair(*names)]
 
 
@@ -147,5 +158,15 @@ def test_graph_and_tests_depend_on_the_answers_alone():
 
     assert encode_graph(first.graph) == encode_graph(second.graph)
     assert first.evidence.tester.run_tests(keys) == second.evidence.tester.run_tests(keys[::-1])[::-1]
-    assert decide_skeleton(first.evidence, checks.CHECKS[::-1]).statuses == first.skeleton.statuses
-    assert pickle.loads(pickle.dumps(first.skeleton)).tests == first.skeleton.tests
+    assert decide_skeleton(first.evidence, ALL_CHECKS[::-1]).statuses == first.skeleton.statuses
+
+
+def test_collider_and_the_tail_that_follows_from_it_are_marked():
+    def generate_columns(rng, row_count, site_index):
+        a, b, c_noise, d_noise = rng.normal(size=(4, row_count))
+        c = 0.6 * a + 0.5 * b + c_noise
+        return {"a": a, "b": b, "c": c, "d": 0.5 * c + d_noise > 1}
+
+    graph = Search(Case(generate_columns, "a>c b>c c>d"), (60_000,) * 3).graph
+
+    assert format_edges(graph.edges) == {"a o-> c", "b o-> c", "c --> d"}

@@ -2,9 +2,9 @@
 
 import numpy as np
 import pytest
+from experiments.family_queries.pooled import collect_family_sums
 
 from experiments.family_method import tester, verdicts
-from experiments.family_queries.pooled import collect_family_sums
 from fedcausal.discovery.skeleton.plan import Regression
 from fedcausal.independence.moment.summary import build_summary
 from fedcausal.simulation.reference import PooledSites
