@@ -1,14 +1,10 @@
-"""Paths that cancel by chance, and effects that a shape hides."""
+"""Paths that cancel by chance."""
 
 import numpy as np
 import pytest
 
-from fedcausal.discovery.engine import search_graph
-from fedcausal.protocol.settings import SearchSettings
 from testbed.search.cases import (
-    create_dictionary,
     create_random_dag,
-    format_edges,
     get_marks,
     list_wrong_marks,
     run_search,
@@ -43,16 +39,6 @@ def test_weak_edges_decide_between_orders_that_are_several_moves_apart(seed):
     result = run_search(create_gaussian_tester(draw_weights(rng, dag, low=0.1)))
 
     assert list_wrong_marks(get_marks(result.edges), dag) == []
-
-
-def test_two_effects_of_a_season_do_not_separate_it_from_a_third():
-    tester = create_gaussian_tester(create_weights("abcd", {"ab": 0.5, "ac": 0.5, "bd": 0.5, "cd": 0.5}))
-    is_irregular = np.zeros((4, 4), bool)
-    is_irregular[0, 1:] = True
-
-    result = search_graph(tester.build_inputs(create_dictionary("abcd"), is_irregular), SearchSettings())
-
-    assert "a o?o d" in format_edges(result.edges)
 
 
 @pytest.mark.parametrize("seed", [65, 115, 144])

@@ -5,9 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.discovery.checks import pair_checks as checks
+from fedcausal.discovery.checks.coverage import check_remote_sets
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
+from fedcausal.discovery.support import check_support
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.dictionary import Derivation, Subgroup, Tier
 from fedcausal.protocol.graph_document import encode_graph
@@ -42,8 +44,8 @@ class Search:
     def get_pair(self, *names):
         return self.evidence.sort_pair(*map(self.roster.dictionary.get_index, names))
 
-    def get_status(self, *names, omitted_check=None):
-        remaining = [check for check in ALL_CHECKS if check is not omitted_check]
+    def get_status(self, *names, omitted_checks=()):
+        remaining = [check for check in ALL_CHECKS if check not in omitted_checks]
         return decide_skeleton(self.evidence, remaining).statuses[self.get_pair(*names)]
 
 
@@ -86,6 +88,16 @@ def test_learned_shape_separates_the_effects_of_a_season_of_20_years():
     assert find_errors(case, Search(case, (100_000,) * 3).graph) == {}
 
 
+def test_two_effects_of_a_season_do_not_separate_it_from_a_third():
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2018, 2024, row_count)
+        season = np.cos(2 * np.pi * time)
+        b, c = (add_noise(rng, 0.7 * season) for _ in range(2))
+        return {"time": time, "b": b, "c": c, "d": add_noise(rng, 0.5 * (b + c) + 0.2 * season)}
+
+    assert Search(Case(generate_columns, ""), (100_000,) * 3).get_status("time", "d") != "separated"
+
+
 def test_pair_that_another_set_cancels_is_unresolved():
     def generate_columns(rng, row_count, site_index):
         a, hidden, d = rng.normal(size=(3, row_count))
@@ -99,7 +111,12 @@ def test_pair_that_another_set_cancels_is_unresolved():
     search = Search(Case(generate_columns, ""), (10_000,) * 3, tiers=(("a", "d"), ("b",), ("c",)))
 
     assert search.get_status("a", "c") == "unresolved"
-    assert search.get_status("a", "c", omitted_check=checks.check_other_sets) == "adjacent"
+    assert (
+        search.get_status(
+            "a", "c", omitted_checks=(checks.check_other_sets, check_remote_sets, check_support)
+        )
+        == "adjacent"
+    )
 
 
 def test_bound_of_a_separation_by_another_set_covers_the_effect_given_the_parents():
@@ -147,7 +164,7 @@ def test_selector_gets_no_edge_from_the_effect_of_its_subgroups_variable():
     )
 
     assert [search.get_status(name, "y") for name in ("disease", "male")] == ["adjacent", "unresolved"]
-    assert search.get_status("male", "y", omitted_check=checks.check_selectors) == "adjacent"
+    assert search.get_status("male", "y", omitted_checks=(checks.check_selectors,)) == "adjacent"
 
 
 def test_graph_and_tests_depend_on_the_answers_alone():

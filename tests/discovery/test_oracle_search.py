@@ -67,16 +67,14 @@ def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
 def test_pair_is_unresolved_when_its_separator_is_never_observed_with_it():
     oracle, names = create_oracle("a>b b>c", sites="ab bc ac")
     edges = run_search(oracle, names).edges
-    assert format_edges(edges) == {"a o?o b", "a o?o c", "b o?o c"}
+    assert format_edges(edges) == {"a o-o b", "a o?o c", "b o-o c"}
     assert edges[1].status_reason == "no site holds the pair together with b"
 
 
 def test_reason_does_not_deny_a_site_that_holds_part_of_the_separator():
     oracle, names = create_oracle("a>b a>c b>d c>d", sites="abd acd abc")
     [edge] = [edge for edge in run_search(oracle, names).edges if (edge.source, edge.target) == ("a", "d")]
-    assert edge.status_reason in {
-        f"no site has enough records of the pair with {name} and its other possible causes" for name in "bc"
-    }
+    assert edge.status_reason == "no site holds the pair together with b, c"
 
 
 def test_never_observed_pair_is_not_read_as_separated():

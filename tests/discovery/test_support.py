@@ -29,7 +29,7 @@ def search_collider(effect):
 
 
 def test_precise_edge_and_mark_have_full_support():
-    edge = search_collider(0.5).edges[0]
+    edge = run_search(*create_oracle("a>b c>b")).edges[0]
 
     assert (edge.status, edge.support, edge.undecided_share, edge.grade) == ("adjacent", 1, 0, None)
     assert (edge.target_mark, edge.target_leaning, edge.target_support) == ("arrow", "arrow", 1)
@@ -55,14 +55,15 @@ def test_mark_from_knowledge_needs_no_replicate():
 
 
 def test_support_grows_with_the_effect_and_counts_half_of_the_undecided_replicates():
-    edges = [search_pair(z_score).edges[0] for z_score in (3.6, 4.5, 5.5, 10)]
+    edges = [search_pair(z_score).edges[0] for z_score in (3.6, 5.1, 5.5, 10)]
 
     assert [edge.status for edge in edges] == ["unresolved", "unresolved", "adjacent", "adjacent"]
     assert [edge.doubtful_test is None for edge in edges] == [edge.grade is None for edge in edges]
     assert [edge.grade for edge in edges] == ["possible", "possible", None, None]
     assert 0 < edges[0].support < edges[1].support < edges[2].support < edges[3].support == 1
     assert all(edge.undecided_share / 2 <= edge.support <= 1 - edge.undecided_share / 2 for edge in edges)
-    assert edges[1].undecided_share > 0.3
+    assert edges[1].status_reason == "too many replicates find no dependence"
+    assert edges[1].support < MIN_SUPPORT <= edges[2].support
 
 
 def test_edge_that_only_overlap_leaves_unresolved_is_probable():

@@ -22,7 +22,7 @@ def test_pair_whose_separator_exceeds_max_depth_is_unresolved():
 
     edges = run_search(oracle, names, max_depth=0).edges
 
-    assert format_edges(edges) == {"a o?o b", "a o?o c", "b o?o c", "u o-o v"}
+    assert format_edges(edges) == {"a o-o b", "a o?o c", "b o-o c", "u o-o v"}
     assert edges[1].status_reason == "a separating set may need more than 0 variables (max_depth)"
 
 

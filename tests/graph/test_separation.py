@@ -2,8 +2,15 @@ import networkx as nx
 import numpy as np
 
 from fedcausal.graph.enumeration import GraphConstraints, enumerate_classes
-from fedcausal.protocol.tester import Verdict, create_batch
-from testbed.search.cases import create_complete_case, create_oracle, pad_sets
+from fedcausal.graph.separation import find_separations
+from fedcausal.protocol.tester import create_batch
+from testbed.search.cases import (
+    create_complete_case,
+    create_dictionary,
+    create_names,
+    create_oracle,
+    pad_sets,
+)
 
 
 def test_oracle_agrees_with_networkx():
@@ -15,19 +22,24 @@ def test_oracle_agrees_with_networkx():
         count = oracle.site_variables.shape[1]
         draws = [rng.permutation(count)[: rng.integers(2, 7)].tolist() for _ in range(30)]
         x, y, *_ = zip(*draws, strict=False)
-        outcomes = oracle.run_tests(create_batch(x, y, pad_sets([draw[2:] for draw in draws])))
+        batch = create_batch(x, y, pad_sets([draw[2:] for draw in draws]))
+        records = oracle.build_inputs(create_dictionary(create_names(count))).get_records(batch)
+        is_selected = np.isin(np.arange(len(oracle.dag)), oracle.selection_nodes)
         expected = [
             nx.is_d_separator(graph, {a}, {b}, {*given, *oracle.selection_nodes}) for a, b, *given in draws
         ]
-        assert (outcomes.verdict == Verdict.INDEPENDENT).tolist() == expected
+        assert (records["effect"] == 0).tolist() == expected
+        assert find_separations(oracle.dag, is_selected, batch.x, batch.y, batch.z).tolist() == expected
         verdicts.update(expected)
     assert verdicts == {True, False}
 
 
 def test_oracle_cannot_test_variables_that_no_site_holds_together():
-    oracle, _ = create_oracle("a>b b>c", sites="ab bc ac")
-    outcomes = oracle.run_tests(create_batch([0, 0], [2, 2], pad_sets([(), (1,)])))
-    assert outcomes.verdict.tolist() == [Verdict.DEPENDENT, Verdict.UNTESTABLE]
+    oracle, names = create_oracle("a>b b>c", sites="ab bc ac")
+    records = oracle.build_inputs(create_dictionary(names)).get_records(
+        create_batch([0, 0], [2, 2], pad_sets([(), (1,)]))
+    )
+    assert records["site_count"].tolist() == [1, 0]
 
 
 def count_classes(node_count, max_class_count):

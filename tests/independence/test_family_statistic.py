@@ -2,11 +2,15 @@
 
 import numpy as np
 import pytest
-from experiments.family_queries.pooled import collect_family_sums
+from msgspec.structs import replace
 
-from experiments.family_method import tester, verdicts
-from fedcausal.discovery.skeleton.plan import Regression
-from fedcausal.independence.moment.summary import build_summary
+from fedcausal.discovery.planning import build_round
+from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.family.design import Regression
+from fedcausal.protocol.graph_document import TestKey
+from fedcausal.protocol.plans import start_plan
+from fedcausal.protocol.test_keys import build_batch
+from fedcausal.protocol.tester import Method
 from fedcausal.simulation.reference import PooledSites
 from testbed.accuracy_cases import add_noise, draw_binary, hide_values
 from testbed.accuracy_harness import Case, build_study
@@ -28,21 +32,18 @@ def measure_z_scores(draw_effect, seed):
         seed,
         thread_count=1,
     )
-    engine = tester.TestEngine(sites.build_roster()[0], sites, thread_count=1)
-    own_tester = tester.Tester(
-        engine,
-        build_summary(engine, {}),
-        lambda query, rho: list(collect_family_sums(sites, query, rho, 0.4).values()),
-    )
-    causes, effects = frozenset({0, 1}), range(2, 2 + len(NAMES))
+    roster, causes, effects = sites.build_summary_roster(), frozenset({0, 1}), range(2, 2 + len(NAMES))
     regressions = [Regression(y, causes, frozenset(range(2, y)), causes, 0.001) for y in effects[1:]]
-    indices = own_tester.ask_round(regressions, 0.045)
+    roster = replace(roster, plan=start_plan(roster.dictionary, roster.sites))
+    content = build_round(TestEngine(roster, sites, thread_count=1), regressions, None)
+    engine = TestEngine(sites.commit_round(roster, content), sites, thread_count=1)
     keys = [
-        verdicts.TestKey(x, item.child, causes, index)
-        for index, item in zip(indices, regressions, strict=True)
+        TestKey(NAMES[x - 2], NAMES[item.child - 2], ("a", "b"), (), "family", index)
+        for index, item in enumerate(regressions)
         for x in item.tested
     ]
-    return np.array([test.effect / test.error for test in own_tester.run_tests(keys)])
+    records = engine.compute_records(build_batch(keys, roster.dictionary, Method.FAMILY))
+    return np.where(records["is_negative"], -records["z_score"], records["z_score"])
 
 
 @pytest.mark.parametrize("draw_effect", [add_noise, draw_binary], ids=["linear", "logistic"])

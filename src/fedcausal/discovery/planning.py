@@ -12,7 +12,7 @@ from fedcausal.discovery.order.pinning import pin_orders
 from fedcausal.discovery.skeleton.families import build_family, find_strong_pairs, list_responses
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.independence.engine import TestEngine
-from fedcausal.independence.family.design import Regression, RoundDesign, encode_design
+from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, encode_design
 from fedcausal.independence.family.terms import IndexedFamily
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.privacy.round_prices import get_round_price
@@ -49,9 +49,16 @@ def derive_plan_round(roster: Roster, source: StoredInputs, thread_count: int | 
     planned, challenges = plan_round(evidence, is_repair=round_index > 0)
     planned += [replace(item, is_challenge=True) for item in challenges]
     regressions = [converted for item in planned if (converted := item.convert_indices(indices))]
-    families = _build_families(engine, regressions, _ROUND_NAMES[round_index])
-    query, count = _build_query(roster, families, _ROUND_NAMES[round_index])
-    orders = None if round_index else pin_orders(evidence.orders, variables)
+    return build_round(engine, regressions, None if round_index else pin_orders(evidence.orders, variables))
+
+
+def build_round(
+    engine: TestEngine, regressions: list[Regression], orders: PinnedOrders | None
+) -> RoundContent:
+    """Return the next round of the engine's plan, with the families of `regressions`."""
+    round_name = _ROUND_NAMES[len(engine.families.designs)]
+    families = _build_families(engine, regressions, round_name)
+    query, count = _build_query(engine.roster, families, round_name)
     return RoundContent(query, encode_design(RoundDesign(regressions[:count], families[:count], orders)))
 
 

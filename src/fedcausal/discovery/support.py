@@ -1,14 +1,13 @@
-"""Judges each edge's tests again in replicates, in which every test gets a draw of its error."""
+"""Judges each edge's tests again in replicates, in which every effect moves by a quantile of its error."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-import numpy as np
-
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.checks.pair_checks import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
-from fedcausal.independence.family.verdicts import Pair
-from fedcausal.independence.parameters import REPLICATE_COUNT
-from fedcausal.independence.verdicts import VerdictRule
+from fedcausal.independence.family.verdicts import Pair, TestKey
+from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.protocol.tester import Verdict
 
 
@@ -21,29 +20,27 @@ class Support(NamedTuple):
     undecided: float
     deciding_dependent: float
 
+    @property
+    def total(self) -> float:
+        return round(self.dependent + self.undecided / 2, 6)
 
-def measure_support(evidence: Evidence, pairs: Sequence[Pair], rule: VerdictRule) -> list[Support]:
+
+def measure_support(evidence: Evidence, pairs: Sequence[Pair]) -> list[Support]:
     groups = [[evidence.tests[pair], *evidence.open_challenges.get(pair, ())] for pair in pairs]
-    tests = [test for group in groups for test in group]
-    verdicts = np.zeros((len(tests), REPLICATE_COUNT), np.uint8)
-    for rows, batch in evidence.tester.split_by_method([test.key for test in tests]):
-        repeated = batch.select_rows(np.arange(len(batch)).repeat(REPLICATE_COUNT))
-        replicates = np.tile(np.arange(1, REPLICATE_COUNT + 1, dtype=np.uint8), len(batch))
-        outcomes = rule.run_tests(repeated, replicates)
-        verdicts[rows] = outcomes.verdict.reshape(len(batch), REPLICATE_COUNT)
-        # The search can withhold a verdict that the test's own record gives.
-        own_verdicts = rule.run_tests(batch).verdict.tolist()
-        verdicts[[row for row, own in zip(rows, own_verdicts, strict=True) if own != tests[row].verdict]] = (
-            Verdict.INCONCLUSIVE
-        )
+    verdicts = evidence.tester.replicate_verdicts([test for group in groups for test in group])
     supports, start = [], 0
     for group in groups:
         is_dependent = verdicts[start : start + len(group)] == Verdict.DEPENDENT
         is_undecided = ~is_dependent.all(axis=0) & (verdicts[start] != Verdict.INDEPENDENT)
-        supports.append(
-            Support(
-                *(float(item.mean()) for item in (is_dependent.all(axis=0), is_undecided, is_dependent[0]))
-            )
-        )
+        shares = (is_dependent.all(axis=0), is_undecided, is_dependent[0])
+        supports.append(Support(*(float(item.mean()) for item in shares)))
         start += len(group)
     return supports
+
+
+def check_support(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The dependence is so close to its threshold that too many replicates lose it."""
+    pairs = [pair for pair, test in evidence.tests.items() if test.verdict == Verdict.DEPENDENT]
+    for pair, support in zip(pairs, measure_support(evidence, pairs), strict=True):
+        if support.total < MIN_SUPPORT and not find_separating_challenge(evidence, pair):
+            yield Finding(pair, UnresolvedReason.SUPPORT, (evidence.tests[pair].key,))

@@ -1,7 +1,7 @@
 """The stored statistics of one test. They do not depend on `alpha` or `min_effect`."""
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 # Effects are on the scale of |partial correlation|. A z-score is the one-sided normal quantile of the
 # p-value for no effect. A record of zeros is an untestable test.
@@ -63,3 +63,9 @@ def compute_errors(records: Records) -> NDArray[np.float64]:
     """A statistic with several cells has a lower z-score than its effect over the error of one cell."""
     ratios = records["effect"].astype(np.float64) / np.maximum(records["z_score"], 1)
     return np.maximum(np.maximum(records["standard_error"], ratios), 1e-15)
+
+
+def coarsen_values(values: ArrayLike) -> NDArray[np.float64]:
+    """Keep five significant bits. More would reveal the part of a site that withholds its evidence."""
+    mantissas, exponents = np.frexp(np.asarray(values, np.float64))
+    return np.ldexp(np.rint(32 * mantissas) / 32, exponents)

@@ -24,7 +24,7 @@ from fedcausal.privacy.prices import ONE_OFF_EXPORT_RHO
 from fedcausal.protocol import plans
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
+from fedcausal.protocol.encoding import Arrays, decode_arrays
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
@@ -125,16 +125,23 @@ class PooledSites:
     def build_roster(self) -> tuple[Roster, list[ExcludedSite]]:
         """Derive a plan from all sites, as a cluster does for its first search."""
         sites, excluded_sites = self.list_sites()
-        if self._roster is None:
-            plan = plans.start_plan(self.dictionary, sites)
-            while not plans.is_complete(plan):
-                sources = plans.build_roster(self.dictionary, sites, plan)
-                content = self._derive_round(sources)
-                plan = plans.extend_plan(sources, content)
-                if content.query is not None:
-                    sites = [_add_query_id(site, plan.rounds[-1].query_id) for site in sites]
-            self._roster = plans.build_roster(self.dictionary, sites, plan)
+        self._roster = self._roster or self.derive_roster(sites)
         return self._roster, excluded_sites
+
+    def derive_roster(self, sites: Sequence[RosterSite]) -> Roster:
+        """Return the roster in which some of `list_sites` have answered a plan that they alone give."""
+        roster = plans.build_roster(self.dictionary, sites, plans.start_plan(self.dictionary, sites))
+        for _ in range(plans.PLAN_ROUND_COUNT):
+            roster = self.commit_round(roster, derive_plan_round(roster, self, self.thread_count))
+        return roster
+
+    def commit_round(self, roster: Roster, content: RoundContent) -> Roster:
+        """Return `roster` with the next round of its plan, which all its cohorts answer."""
+        plan, sites = plans.extend_plan(roster, content), roster.sites
+        self._round_contents[plan.rounds[-1].content_digest] = content
+        if content.query is not None:
+            sites = tuple(_add_query_id(site, plan.rounds[-1].query_id) for site in sites)
+        return plans.build_roster(self.dictionary, sites, plan)
 
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
         return self._round_contents[plan_round.content_digest]
@@ -148,11 +155,6 @@ class PooledSites:
         if any(queries.values()):
             self._visit_cohorts(lambda label: self._compute_answers(label, queries[label]))
         return [decode_arrays(self.bodies[label][key.query]) for label, key in zip(labels, keys, strict=True)]
-
-    def _derive_round(self, sources: Roster) -> RoundContent:
-        content = derive_plan_round(sources, self, self.thread_count)
-        self._round_contents[compute_digest(plans.encode_round_content(content))] = content
-        return content
 
     def _create_answerer(self, name: str, table: CohortTable, noise_plan: NoisePlan) -> CohortAnswerer:
         share = table.row_count * len(table.variable_names) / max(1, sum(self._sizes.values()))

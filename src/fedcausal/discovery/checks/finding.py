@@ -17,6 +17,7 @@ class UnresolvedReason(IntEnum):
     DERIVED_PATH = auto()
     SUBGROUP = auto()
     DEPTH = auto()
+    SUPPORT = auto()
     IRREGULAR = auto()
     INCOMPLETE = auto()
     INTERACTION = auto()

@@ -20,6 +20,7 @@ from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.order.stepwise import Model
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
+from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
 
@@ -59,20 +60,30 @@ class Orders:
 def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
     """Sample one graph, correct the input for the cliques in it, and sample the orders."""
     must_precede = find_precedence(summary, knowledge)
-    pilot = _run_chain(create_pairwise_model(summary.order_correlations), must_precede, _CHAIN_COUNT)[-1]
+    ranks = _rank_variables(summary)
+    pilot = _run_chain(create_pairwise_model(summary.order_correlations), must_precede, ranks, _CHAIN_COUNT)[
+        -1
+    ]
     is_parent = _fit_graph(create_pairwise_model(summary.order_correlations), pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     run_chain = partial(
-        _run_chain, create_pairwise_model(correct_variances(summary, is_parent)), must_precede
+        _run_chain, create_pairwise_model(correct_variances(summary, is_parent)), must_precede, ranks
     )
     positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
     return summarize_orders(summary, positions, must_precede)
 
 
-def _run_chain(model: Model, must_precede: NDArray[np.bool_], seed: int) -> NDArray[np.int16]:
+def _rank_variables(summary: Summary) -> Indices:
+    """Rank by total association. The chains' starts and all ties follow this, so that names decide nothing."""
+    starts, matrix, _ = summary.order_correlations
+    totals = np.sort(np.abs(matrix[starts[:-1]])).sum(axis=1).round(9)
+    return totals.argsort(kind="stable").argsort(kind="stable")
+
+
+def _run_chain(model: Model, must_precede: NDArray[np.bool_], ranks: Indices, seed: int) -> NDArray[np.int16]:
     """Return [sample, variable]: the position of each variable in each sampled order."""
     depths = compute_closure(must_precede).sum(axis=0)
-    start = np.lexsort((draw_keys(seed, np.arange(len(depths))), depths))
+    start = np.lexsort((draw_keys(seed, ranks), depths))
     return sample_orders(model, start, must_precede, seed)
 
 
@@ -112,7 +123,7 @@ def summarize_orders(
     # [a, b]: the votes for a before b, less those against.
     votes = is_parent.sum(axis=0).T + must_precede * is_parent.size
     votes = votes - votes.T
-    order = np.argsort(positions.sum(axis=0), kind="stable").tolist()
+    order = np.lexsort((_rank_variables(summary), positions.sum(axis=0))).tolist()
     for variable in order * _SWEEP_COUNT:
         previous = order.index(variable)
         order.remove(variable)

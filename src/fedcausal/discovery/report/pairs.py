@@ -32,7 +32,7 @@ class PairReporter:
         """Return each edge with circles, and the key of its deciding test if that test could be run."""
         pairs = self._list_pairs("adjacent", "unresolved")
         edges = {}
-        for pair, support in zip(pairs, measure_support(self._evidence, pairs, self._rule), strict=True):
+        for pair, support in zip(pairs, measure_support(self._evidence, pairs), strict=True):
             key = self.name_key(self.skeleton.tests[pair].key)
             is_tested = self._evidence.summary.observed_shares[pair] > 0
             edges[self._convert_pair(pair)] = self._create_edge(pair, support), key if is_tested else None
@@ -106,7 +106,7 @@ class PairReporter:
             status="unresolved" if findings else "adjacent",
             status_reason=reason,
             flags=("required",) * bool(self._evidence.knowledge.is_required[pair]),
-            support=round(support.dependent + support.undecided / 2, 6),
+            support=support.total,
             undecided_share=round(support.undecided, 6),
             grade=grade,
             doubtful_test=doubtful_key,

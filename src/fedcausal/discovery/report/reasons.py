@@ -22,6 +22,7 @@ REASON_TEMPLATES = {
         "{variable} exists only in a subgroup, and the tests cannot tell its effect from that of the subgroup"
     ),
     UnresolvedReason.DEPTH: "a separating set may need more than {max_depth} variables (max_depth)",
+    UnresolvedReason.SUPPORT: "too many replicates find no dependence",
     UnresolvedReason.IRREGULAR: "both depend on {variable} in a shape that no test can adjust for",
     UnresolvedReason.INCOMPLETE: (
         "the missing, clipped or suppressed values of {variable} could explain the dependence"
@@ -37,6 +38,7 @@ REASON_TEMPLATES = {
     UnresolvedReason.PRODUCT: "a test finds no main effect, but the product with {variable} has an effect",
 }
 _UNTESTABLE_TEMPLATE = "the test given {given} is undefined or has too few records"
+_UNHELD_TEMPLATE = "no site holds the pair together with {given}"
 
 
 def describe_finding(finding: Finding[TestKey], test: Test, names: Sequence[str], evidence: Evidence) -> str:
@@ -46,7 +48,8 @@ def describe_finding(finding: Finding[TestKey], test: Test, names: Sequence[str]
         finding.code in (UnresolvedReason.INCONCLUSIVE, UnresolvedReason.PARENTS)
         and test.verdict == Verdict.UNTESTABLE
     ):
-        template = _UNTESTABLE_TEMPLATE
+        is_held = evidence.summary.is_held[:, [*test.key.pair, *test.key.given]].all(axis=1).any()
+        template = _UNTESTABLE_TEMPLATE if is_held else _UNHELD_TEMPLATE
     return template.format(
         given=", ".join(names[item] for item in sorted(test.key.given)) or "no variable",
         variable="a third variable" if finding.variable is None else names[finding.variable],

@@ -13,11 +13,12 @@ from fedcausal.discovery.checks.pair_checks import CHECKS, Finding, find_separat
 from fedcausal.discovery.skeleton.bounds import measure_set_margins
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.parent_selection import Parents
+from fedcausal.discovery.support import check_support
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.protocol.tester import Verdict
 
 Status = Literal["adjacent", "separated", "unresolved", "never_observed"]
-ALL_CHECKS = (*CHECKS, *COVERAGE_CHECKS)
+ALL_CHECKS = (*CHECKS, *COVERAGE_CHECKS, check_support)
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,13 @@ from fedcausal.independence.family.statistic import Estimate
 from fedcausal.independence.family.verdicts import judge_estimate, judge_interval
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO
-from fedcausal.independence.records import CANNOT_CONFIRM, CANNOT_SEPARATE, RECORD_DTYPE, Records
+from fedcausal.independence.records import (
+    CANNOT_CONFIRM,
+    CANNOT_SEPARATE,
+    RECORD_DTYPE,
+    Records,
+    coarsen_values,
+)
 from fedcausal.protocol.tester import Verdict
 
 # Two sites cannot show which of them is the exception.
@@ -89,7 +95,7 @@ def build_record(estimate: Estimate, notable_effect: float) -> Records:
     between_variance = _estimate_between_variance(estimate.site_effects, estimate.site_errors)
     is_credible = sizes - estimate.lack_of_fit > parameters.DEPENDENT_Z * estimate.site_errors
     record["effect"], record["z_score"], record["standard_error"] = effect, effect / error, error
-    record["misfit"], record["slope_ratio"] = estimate.lack_of_fit, estimate.slope_ratio
+    record["misfit"], record["slope_ratio"] = estimate.lack_of_fit, coarsen_values(estimate.slope_ratio)
     record["record_count"], record["site_count"] = overall.record_counts.sum(), len(overall.strata)
     record["heterogeneity"] = between_variance / max(between_variance + effect * effect, 1e-30)
     record["noise_share"] = min(estimate.noise_error / error, 1) ** 2

@@ -1,18 +1,27 @@
 """The tests of one search, by the indices of its own variables."""
 
 from collections.abc import Callable, Mapping, Sequence
+from statistics import NormalDist
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.terms import FeatureId, Term
 from fedcausal.independence.family.verdicts import Test, TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_adjustments
+from fedcausal.independence.parameters import REPLICATE_COUNT
 from fedcausal.independence.records import Records, compute_errors
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, Verdict, create_batch
+
+# Rounding removes any difference between the platforms' logarithms.
+_ERROR_QUANTILES = [
+    round(NormalDist().inv_cdf((index + 0.5) / REPLICATE_COUNT), 4) for index in range(REPLICATE_COUNT)
+]
+_VERDICTS = tuple(Verdict)
 
 
 class Tester:
@@ -69,6 +78,20 @@ class Tester:
             for term, effect in self._get_effects(regression_index).items()
             if all(variable in positions for variable, _ in term)
         }
+
+    def replicate_verdicts(self, tests: Sequence[Test]) -> NDArray[np.uint8]:
+        """Return [test, replicate]: the verdict if the effect moves by each of equally likely errors."""
+        verdicts = np.zeros((len(tests), REPLICATE_COUNT), np.uint8)
+        for rows, batch in self.split_by_method([test.key for test in tests]):
+            records = self._rule.get_records(batch)
+            shifts = np.outer(compute_errors(records), _ERROR_QUANTILES)
+            replicated = self._rule.judge_records(records.repeat(REPLICATE_COUNT), shifts.ravel()).verdict
+            # The search can withhold a verdict that the test's own record gives.
+            is_withheld = self._rule.judge_records(records).verdict != [tests[row].verdict for row in rows]
+            verdicts[rows] = np.where(
+                is_withheld[:, None], Verdict.INCONCLUSIVE, replicated.reshape(shifts.shape)
+            )
+        return verdicts
 
     def build_batch(self, keys: Sequence[TestKey], method: Method) -> TestBatch:
         """Return `keys`, which all have `method`, by the indices of the dictionary."""
@@ -138,9 +161,6 @@ class Tester:
                 )
             )
         return tests
-
-
-_VERDICTS = tuple(Verdict)
 
 
 def _get_method(key: TestKey) -> Method:

@@ -8,6 +8,7 @@ import numpy as np
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.statistic import Estimate
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.records import coarsen_values
 from fedcausal.protocol.tester import Verdict
 
 _NOTABLE_LOG_ODDS = 0.26
@@ -66,7 +67,8 @@ class Test(NamedTuple):
 def compute_notable_effects(summary: Summary, x: Any, y: Any) -> Any:
     """Like `compute_notable_effect`, for arrays of variables."""
     return np.minimum(
-        _NOTABLE_CORRELATION, _NOTABLE_LOG_ODDS * (summary.deviations[x] * summary.deviations[y])
+        _NOTABLE_CORRELATION,
+        coarsen_values(_NOTABLE_LOG_ODDS * (summary.deviations[x] * summary.deviations[y])),
     )
 
 

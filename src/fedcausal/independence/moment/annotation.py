@@ -9,7 +9,13 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import compute_notable_effects
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.records import CANNOT_CONFIRM, CANNOT_SEPARATE, Records, compute_errors
+from fedcausal.independence.records import (
+    CANNOT_CONFIRM,
+    CANNOT_SEPARATE,
+    Records,
+    coarsen_values,
+    compute_errors,
+)
 from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.numerics.sweep import condition_matrix
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
@@ -37,6 +43,7 @@ def annotate_records(summary: Summary, batch: TestBatch, records: Records) -> No
             ("path_misfit", "x_position", "y_position", "is_negative"), figures, strict=True
         ):
             records[name][rows] = column
+    records["path_misfit"] = coarsen_values(records["path_misfit"])
     is_biased = effects < parameters.MOMENT_BIAS_RATIO * (records["misfit"] + records["path_misfit"])
     is_shifted = (effects > 0) & (
         np.maximum(summary.mean_shifts[x, y], summary.mean_shifts[y, x]) > parameters.MAX_MEAN_SHIFT
