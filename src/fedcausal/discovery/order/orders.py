@@ -74,7 +74,7 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
 
 
 def _rank_variables(summary: Summary) -> Indices:
-    """Rank by total association. The chains' starts and all ties follow this, so that names decide nothing."""
+    """Rank by total association. The chains' starts and ties follow this, so that names decide nothing."""
     starts, matrix, _ = summary.order_correlations
     totals = np.sort(np.abs(matrix[starts[:-1]])).sum(axis=1).round(9)
     return totals.argsort(kind="stable").argsort(kind="stable")
