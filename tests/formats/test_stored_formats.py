@@ -19,7 +19,7 @@ from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
-from fedcausal.protocol.queries import MarginalQuery, MomentQuery
+from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import SEARCH_ID
@@ -38,6 +38,7 @@ EARLIER_COMMITS = {
     "0.4.0": "13145bf",
     "0.5.0": "7fe1edd",
     "0.6.0": "4c0182a",
+    "0.7.0": "82b404f",
 }
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
 
@@ -115,15 +116,19 @@ def test_answers_tests_and_graph_change_only_with_a_code_version(tmp_path):
     assert read_graph(tmp_path / "again") == graph
 
 
-def test_answers_of_release_3_keep_their_bytes(tmp_path):
+def test_answers_of_version_4_keep_their_bytes(tmp_path):
     """Until ANSWER_CODE_VERSION rises, a site must recompute what it has paid for."""
-    extract_fixture("0.3.0", tmp_path)
+    extract_fixture("0.8.0", tmp_path)
     study = open_study(tmp_path / "study")
     sites = PooledSites(study.dictionary, open_tables(study), SEED)
     with BundleReader(tmp_path / "results" / "evidence.zip") as bundle:
         roster, source = bundle.read_roster(), load_inspector(bundle).source
-        assert sites.build_roster()[0].sites == roster.sites
-        for query in (MarginalQuery(), MomentQuery()):
+        own_sites = sites.build_summary_roster().sites
+        assert [site.cohorts[0].cohort_id for site in own_sites] == [
+            site.cohorts[0].cohort_id for site in roster.sites
+        ]
+        plan_queries = [source.get_round_content(item).query for item in roster.plan_rounds.values()]
+        for query in (*SUMMARY_QUERIES.values(), *plan_queries):
             keys = [AnswerKey(site.name, site.cohorts[0].cohort_id, query) for site in roster.sites]
             np.testing.assert_equal(sites.get_answers(keys), source.get_answers(keys))
 
