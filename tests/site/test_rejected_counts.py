@@ -1,6 +1,10 @@
 """A restriction reaches a coordinator that refuses the charges for the counts of the new offer."""
 
-from tests.support.site_harness import generate_table
+from fedcausal.api.site_messages import ENTRY_FORMAT_VERSION
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.site.lifecycle.commands import Retract
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from tests.support.site_harness import DICTIONARY, generate_table
 from tests.support.site_steps import BINARY_NAMES, add_tables, restart_site
 
 
@@ -12,6 +16,19 @@ def test_approval_returns_without_a_restart_after_one_rejected_count(network, co
         add_tables(site, generate_table(1, 3000))
         coordinator.wait_for_offer(lambda offer: offer.status == "not_approved")
     assert len(coordinator.wait_for_offer().cohorts) == 2
+
+
+def test_replicas_without_epochs_get_the_answer_version_and_no_charge(network, coordinator):
+    coordinator.entry_format_version = 0
+    site = network.create_site().start()
+    offer = coordinator.wait_for_offer()
+    assert (offer.cohorts, offer.answer_code_version, coordinator.entries) == ((), ANSWER_CODE_VERSION, [])
+    site.directory.commit_command(Retract(site.directory.read_newest_snapshot().cohorts[0].directory_name))
+    coordinator.wait_for_offer(lambda offer: offer.status == "not_approved")
+    take_snapshot(site.path, generate_table(1), DICTIONARY)
+    coordinator.wait_for_offer()
+    coordinator.entry_format_version = ENTRY_FORMAT_VERSION
+    coordinator.wait_for_offer(lambda offer: offer.cohorts)
 
 
 def test_rejected_count_ends_the_earlier_approval(network, coordinator, monkeypatch):

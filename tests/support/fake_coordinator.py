@@ -37,6 +37,7 @@ class FakeCoordinator:
         self.dictionary = dictionary
         self.token = "token-1"
         self.answer_code_version = ANSWER_CODE_VERSION
+        self.entry_format_version = messages.ENTRY_FORMAT_VERSION
         self.offer = None
         self.history = None
         self.entries = []
@@ -178,7 +179,13 @@ class FakeCoordinator:
     def _read_ledger(self, after):
         page, tag = tuple(self.entries[after : after + 2]), str(self._offer_count)
         return encode_message(
-            messages.LedgerPage(page, len(self.entries), self._get_head_digest(), offer_tag=tag)
+            messages.LedgerPage(
+                page,
+                len(self.entries),
+                self._get_head_digest(),
+                offer_tag=tag,
+                entry_format_version=self.entry_format_version,
+            )
         )
 
     def _append_entry(self, signed_entry):

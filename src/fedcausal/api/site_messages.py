@@ -363,6 +363,8 @@ class LedgerPage(msgspec.Struct, frozen=True):
     may_be_incomplete: bool = False
     # Only at LEDGER_PATH. It changes with each committed offer, and at a restore.
     offer_tag: str = ""
+    # Only at LEDGER_PATH: the newest that the replica accepts. Releases without epochs do not state it.
+    entry_format_version: int = 0
 
 
 class WorkPoll(msgspec.Struct, frozen=True):

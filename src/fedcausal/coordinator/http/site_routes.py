@@ -79,7 +79,11 @@ async def record_history(context: Context, update: messages.HistoryUpdate) -> No
 @router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)
 async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
     page = await context.node.services.ledgers.read_page(context.caller, request.after)
-    return replace(page, offer_tag=get_offer_tag(context.state.sites[context.caller]))
+    return replace(
+        page,
+        entry_format_version=messages.ENTRY_FORMAT_VERSION,
+        offer_tag=get_offer_tag(context.state.sites[context.caller]),
+    )
 
 
 @router.serve(

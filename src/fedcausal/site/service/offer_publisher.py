@@ -7,14 +7,14 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Offer, compute_dictionary_digest
+from fedcausal.api.site_messages import ENTRY_FORMAT_VERSION, LedgerPage, Offer, compute_dictionary_digest
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.protocol.errors import AuthorizationError, FedcausalError, InputError
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle.calendar_updates import advance_date
 from fedcausal.site.publication.authorization import Authority, RefusalError
 from fedcausal.site.publication.loader import AuthorityLoader
-from fedcausal.site.publication.offer import build_offer
+from fedcausal.site.publication.offer import build_empty_offer, build_offer
 from fedcausal.site.publication.release import Releaser
 from fedcausal.site.service.automatic_recovery import AutomaticRecovery
 from fedcausal.site.service.coordinator_link import CoordinatorLink
@@ -60,6 +60,7 @@ class OfferPublisher:
         # Unlike `_sent_offer`, it outlasts a failed request.
         self._last_committed_offer: Offer | None = None
         self._logged_refusal_detail = ""
+        self._has_earlier_replicas = False
         self._next_offer_time = 0.0
         self._next_study_check = 0.0
 
@@ -88,8 +89,8 @@ class OfferPublisher:
                 self._sent_offer = offer = self._send_ledger_and_offer(offer, previous_offer)
             except _RejectedCountError:
                 # The stored offer may be wider than the steward's approval.
-                build_offer = self._loader.build_empty_offer
-                self._sent_offer = self._history.put_offer(build_offer, repeated_offer=previous_offer)
+                get_offer = self._loader.build_empty_offer
+                self._sent_offer = self._history.put_offer(get_offer, repeated_offer=previous_offer)
                 raise
             self._last_committed_offer = offer
             self._next_offer_time = time.monotonic() + _OFFER_INTERVAL
@@ -136,6 +137,8 @@ class OfferPublisher:
     def _prepare_offer(self) -> Offer:
         """Return the offer of the current site.json, once the counts that it depends on are charged."""
         self._advance_calendar()
+        if self._has_earlier_replicas:
+            return self._build_earlier_offer()
         try:
             return self._build_offer(self._releaser.charge_offer())
         except RefusalError as refusal:
@@ -149,11 +152,24 @@ class OfferPublisher:
         except InputError as error:
             raise _RejectedCountError(str(error)) from error
 
+    def _build_earlier_offer(self) -> Offer:
+        """Replicas without epochs accept neither a charge nor the status "no_export".
+
+        An approved offer without cohorts makes them exclude the site for its answer version.
+        """
+        authority = self._loader.get_authority()
+        offer = build_empty_offer(authority.config, self._keys)
+        if authority.has_missing_records:
+            return replace(offer, recovery_reason="missing_records")
+        return replace(offer, status="approved") if authority.exports else offer
+
+    def _check_replicas(self, page: LedgerPage) -> None:
+        self._ledger.check_replicas(page)
+        self._has_earlier_replicas = page.entry_format_version < ENTRY_FORMAT_VERSION
+
     def _send_ledger_and_offer(self, offer: Offer, repeated_offer: Offer | None) -> Offer:
         """The ledger comes first, because a restored coordinator takes an approved offer as confirming it."""
-        put_offer = partial(
-            self._history.put_offer, self._prepare_offer, check_ledger=self._ledger.check_replicas
-        )
+        put_offer = partial(self._history.put_offer, self._prepare_offer, check_ledger=self._check_replicas)
         if offer.status == "approved":
             # Under a new token, entries are accepted only once an offer has pinned the key.
             with suppress(AuthorizationError):
