@@ -20,6 +20,6 @@ def test_difference_by_a_variable_with_copies_is_not_scaled():
         [Variable("lab", "continuous"), *(Variable(name, "binary", ("0", "1")) for name in names)]
     )
     sites = PooledSites(dictionary, {"site": table}, 1, thread_count=1)
-    estimator = EffectEstimator(sites.build_summary_roster()[0], sites)
+    estimator = EffectEstimator(sites.build_roster()[0], sites)
     [effect] = estimator.estimate_effects(EffectQuestion("drug", "lab"))
     assert effect.combined.estimate == pytest.approx(2, abs=0.15)
