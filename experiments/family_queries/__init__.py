@@ -1,1 +1,1 @@
-"""The family query and the other changes of answer version 4. See journal/family-queries.md."""
+"""Measurements of the family query and of the other releases. See journal/family-queries.md."""

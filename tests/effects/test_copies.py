@@ -21,5 +21,5 @@ def test_difference_by_a_variable_with_copies_is_not_scaled():
     )
     sites = PooledSites(dictionary, {"site": table}, 1, thread_count=1)
     estimator = EffectEstimator(sites.build_roster()[0], sites)
-    [effect] = estimator.estimate_effects(EffectQuestion("drug", "lab"))
+    _, effect = estimator.estimate_effects(EffectQuestion("drug", "lab"))
     assert effect.combined.estimate == pytest.approx(2, abs=0.15)

@@ -1,4 +1,4 @@
-"""Events, counts, dates and common scales, from variables.csv to the frozen records."""
+"""Events, counts and dates, from variables.csv to the frozen records."""
 
 from datetime import date
 
@@ -18,13 +18,13 @@ from fedcausal.protocol.dictionary_file import format_dictionary, read_dictionar
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import NoisePlan
 
-HEADER = "name,type,lower,applies_if,tier,time,horizon,common_scale\n"
-ROWS = """admitted,date,1950-01-01,,,,,
-age,continuous,,,,,,yes
-children,count,,,,,,
-male,binary,,,,,,
-stroke,event,,,,days,1825,
-visits,count,,,,Days,1825,no
+HEADER = "name,type,lower,applies_if,tier,time,horizon\n"
+ROWS = """admitted,date,1950-01-01,,,,
+age,continuous,,,,,
+children,count,,,,,
+male,binary,,,,,
+stroke,event,,,,days,1825
+visits,count,,,,Days,1825
 """
 
 
@@ -52,7 +52,6 @@ def test_types_are_read_and_written(parse_dictionary):
     assert dictionary.names == ("admitted", "age", "children", "male", "stroke", "visits")
     assert dictionary.follow_ups == (FollowUp("stroke", "days", 1825), FollowUp("visits", "days", 1825))
     assert (dictionary.counts, dictionary.dates) == (("children", "visits"), ("admitted",))
-    assert list(filter(dictionary.has_common_scale, dictionary.names)) == ["admitted", "age"]
     assert [dictionary.get_variable(name).lower for name in ("admitted", "visits", "days")] == [-7305, 0, 0]
     assert parse_dictionary(format_dictionary(dictionary), "") == dictionary
 
@@ -64,16 +63,15 @@ def test_column_of_notes_named_time_is_ignored(parse_dictionary):
 @pytest.mark.parametrize(
     ("row", "message"),
     [
-        ("death,event,,,,,,", "line 8: 'death' has type event, but no time"),
-        ("falls,count,,,,days,,", "line 8: 'falls' has type count, but no horizon"),
-        ("death,binary,,,,days,1825,", "its type must be event or count"),
-        ("death,event,,,,Age,1825,", "'Age' is the time of 'death', so it cannot also be a variable"),
-        ("death,event,,,,days,365,", "share the time 'days', so they need one horizon"),
-        ("death,event,,,,years,0,", "'death' has horizon 0"),
-        ("death,event,,,,years,long,", "the horizon of 'death', 'long'"),
-        ("falls,count,-1,,,,,", "its lower bound cannot be -1"),
-        ("born,date,1900,,,,,", "is not a date of the form YYYY-MM-DD"),
-        ("height,continuous,,,,,,cm", "common_scale 'cm'; expected yes, no"),
+        ("death,event,,,,,", "line 8: 'death' has type event, but no time"),
+        ("falls,count,,,,days,", "line 8: 'falls' has type count, but no horizon"),
+        ("death,binary,,,,days,1825", "its type must be event or count"),
+        ("death,event,,,,Age,1825", "'Age' is the time of 'death', so it cannot also be a variable"),
+        ("death,event,,,,days,365", "share the time 'days', so they need one horizon"),
+        ("death,event,,,,years,0", "'death' has horizon 0"),
+        ("death,event,,,,years,long", "the horizon of 'death', 'long'"),
+        ("falls,count,-1,,,,", "its lower bound cannot be -1"),
+        ("born,date,1900,,,,", "is not a date of the form YYYY-MM-DD"),
     ],
 )
 def test_wrong_declaration_is_refused_with_its_cause(parse_dictionary, row, message):
@@ -87,7 +85,7 @@ def test_wrong_declaration_is_refused_with_its_cause(parse_dictionary, row, mess
         ("1825", "365", False),
         ("age,continuous,,,", "age,continuous,,male=1,", False),
         ("admitted,date,1950-01-01", "admitted,continuous,-7305", False),
-        ("age,continuous,,,,,,yes", "age,continuous,,,1,,,no", True),
+        ("age,continuous,,,", "age,continuous,,,1", True),
         ("children,count,", "children,continuous,0", True),
     ],
 )

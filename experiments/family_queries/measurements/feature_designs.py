@@ -9,6 +9,7 @@ import numpy as np
 
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.development_mechanisms import CURVES
+from experiments.family_queries.measurements.hub_splines import list_hub_features
 from fedcausal.ingest.table import CohortTable, MemoryTable, load_table
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
@@ -16,7 +17,6 @@ from fedcausal.protocol.family_queries import Curve, Feature
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.family.features import FeatureTables
-from fedcausal.queries.family.shapes import list_hub_features
 from fedcausal.queries.marginal.answer import decode_marginals
 from fedcausal.simulation.reference import PooledSites
 

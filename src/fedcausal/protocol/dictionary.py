@@ -81,8 +81,6 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     counts: tuple[str, ...] = ()
     # Continuous variables that an export holds as dates. Their values are days since 1970-01-01.
     dates: tuple[str, ...] = ()
-    # Continuous variables whose values mean the same at every site, such as age. Dates always do.
-    common_scales: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]
@@ -90,7 +88,7 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             raise ValueError("dictionary variables must have distinct names, in ascending order")
         if self.derivations or self.subgroups or self.tiers:
             _check_declarations(self)
-        if self.follow_ups or self.counts or self.dates or self.common_scales:
+        if self.follow_ups or self.counts or self.dates:
             _check_types(self)
 
     @cached_property
@@ -127,9 +125,6 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
         """Return the columns of follow-up time that `variable_names` need, ascending."""
         return sorted({item.time for item in self.follow_ups if item.name in variable_names})
 
-    def has_common_scale(self, name: str) -> bool:
-        return name in self.common_scales or name in self.dates
-
     def select_definitions(self, names: Iterable[str]) -> "Dictionary":
         """Return all that the answers of a cohort with the columns `names` depend on. Its id covers that."""
         kept = set(names).difference(self.time_names)
@@ -152,7 +147,6 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             follow_ups=(item for item in self.follow_ups if item.name in kept),
             counts=kept.intersection(self.counts),
             dates=kept.intersection(self.dates),
-            common_scales=kept.intersection(self.common_scales),
         )
 
     def group_tiers(self) -> dict[int, list[str]]:
@@ -195,11 +189,9 @@ def _check_declarations(dictionary: Dictionary) -> None:
 def _check_types(dictionary: Dictionary) -> None:
     types = {variable.name: variable.type for variable in dictionary.variables}
     continuous_names = {name for name in types if types[name] == "continuous"}
-    for names in (dictionary.counts, dictionary.dates, dictionary.common_scales):
+    for names in (dictionary.counts, dictionary.dates):
         if list(names) != sorted(continuous_names.intersection(names)):
-            raise ValueError(
-                "counts, dates and common_scales must name distinct continuous variables, in ascending order"
-            )
+            raise ValueError("counts and dates must name distinct continuous variables, in ascending order")
     for name in set(dictionary.counts).intersection(dictionary.dates):
         raise ValueError(f"{name!r} is both a count and a date")
     outcome_names = [follow_up.name for follow_up in dictionary.follow_ups]
@@ -252,7 +244,6 @@ def build_dictionary(
     follow_ups: Iterable[FollowUp] = (),
     counts: Iterable[str] = (),
     dates: Iterable[str] = (),
-    common_scales: Iterable[str] = (),
 ) -> Dictionary:
     return Dictionary(
         tuple(sorted(variables, key=lambda variable: variable.name)),
@@ -262,5 +253,4 @@ def build_dictionary(
         tuple(sorted(follow_ups, key=lambda follow_up: follow_up.name)),
         tuple(sorted(counts)),
         tuple(sorted(dates)),
-        tuple(sorted(common_scales)),
     )

@@ -60,9 +60,7 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
-    rows, delimiter = read_table_rows(
-        path, ("name", "type"), (*_HEADER[2:], *_DECLARATION_COLUMNS, "common_scale")
-    )
+    rows, delimiter = read_table_rows(path, ("name", "type"), _HEADER[2:] + _DECLARATION_COLUMNS)
     if not 0 < len(rows) <= MAX_VARIABLE_COUNT:
         raise InputError(f"{path} declares {len(rows)} variables; expected 1 to {MAX_VARIABLE_COUNT}")
     bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper", "horizon")]
@@ -87,15 +85,15 @@ def read_dictionary(path: Path) -> Dictionary:
                 subgroups.append(_parse_subgroup(variable.name, condition, variables))
             if fold_text(tier) not in MISSING_SPELLINGS:
                 tiers.append(_parse_tier(variable.name, tier))
-            type_name, time, horizon, common_scale = (
+            type_name, time, horizon = (
                 "" if is_blank(text := _unescape_cell(row.get(column, "").strip())) else text
-                for column in ("type", *_FOLLOW_UP_COLUMNS, "common_scale")
+                for column in ("type", *_FOLLOW_UP_COLUMNS)
             )
             if time and horizon and not is_valid_name(time):
                 raise InputError(
                     f"a time has 1 to {MAX_NAME_LENGTH} printable characters; found {time[:200]!r}"
                 )
-            types.add_row(variable, fold_text(type_name), time, horizon, common_scale)
+            types.add_row(variable, fold_text(type_name), time, horizon)
     try:
         return build_dictionary(
             variables.values(),
@@ -105,7 +103,6 @@ def read_dictionary(path: Path) -> Dictionary:
             follow_ups=types.follow_ups,
             counts=types.counts,
             dates=types.dates,
-            common_scales=types.common_scales,
         )
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
@@ -328,8 +325,6 @@ def format_dictionary(dictionary: Dictionary) -> str:
     if dictionary.follow_ups:
         columns["time"] = {entry.name: entry.time for entry in dictionary.follow_ups}
         columns["horizon"] = {entry.name: _format_number(entry.horizon) for entry in dictionary.follow_ups}
-    if dictionary.common_scales:
-        columns["common_scale"] = dict.fromkeys(dictionary.common_scales, "yes")
     writer.writerow([*_HEADER, *columns])
     for variable in dictionary.variables:
         levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)

@@ -1,4 +1,4 @@
-"""The columns of variables.csv that declare events, counts, dates and common scales."""
+"""The columns of variables.csv that declare events, counts and dates."""
 
 import re
 from collections.abc import Mapping
@@ -8,7 +8,6 @@ from datetime import date, timedelta
 from fedcausal.protocol.dictionary import Dictionary, FollowUp, Variable, VariableType
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.text_values import (
-    BINARY_SPELLINGS,
     MISSING_SPELLINGS,
     NumberError,
     NumberFormat,
@@ -64,9 +63,8 @@ class TypeDeclarations:
     follow_ups: list[FollowUp] = field(default_factory=list)
     counts: list[str] = field(default_factory=list)
     dates: list[str] = field(default_factory=list)
-    common_scales: list[str] = field(default_factory=list)
 
-    def add_row(self, variable: Variable, type_name: str, time: str, horizon: str, common_scale: str) -> None:
+    def add_row(self, variable: Variable, type_name: str, time: str, horizon: str) -> None:
         """An absent or missing cell is the empty text."""
         name = variable.name
         if type_name in ("count", "date"):
@@ -76,13 +74,6 @@ class TypeDeclarations:
         elif time and horizon:
             # A column `time` alone may be a note, such as "baseline".
             raise InputError(f"{name!r} has a time and a horizon, so its type must be event or count")
-        if common_scale and fold_text(common_scale).removesuffix(".0") not in BINARY_SPELLINGS:
-            raise InputError(
-                f"{name!r} has common_scale {common_scale[:200]!r}; expected yes, no or an empty cell"
-            )
-        # Levels mean the same at every site anyway.
-        if BINARY_SPELLINGS.get(fold_text(common_scale).removesuffix(".0")) and not variable.is_discrete:
-            self.common_scales.append(name)
 
     def _parse_follow_up(self, name: str, type_name: str, time: str, horizon: str) -> FollowUp:
         if not time or not horizon:
