@@ -32,12 +32,33 @@ its own current snapshot. Any doubt opens a new index, which composes sequential
 list or secret: each changes the cohort ids, and the rule does the rest. A randomized test compares the total with a sum
 for each patient.
 
+Since [epochs](epochs.md), the index is part of an export's reservation. The same clones are stopped by a refusal: a site adds no cohort to an index
+that has a charged cohort which its manifest lacks.
+
 ## Entries under another key
 
 After a lost secret, the chain has entries that the site cannot tell from forgeries. They count as spent, and never make
 an answer free. A forgery can therefore only waste budget. That also gives key rotation without a rotation message: a new
 invitation, a new secret, and the old spending carries over. Rotating the signing key alone would gain nothing, since it is
 derived from the secret and stored nowhere else.
+
+The prototype of epochs kept only the rho of such an entry. A new secret would then have started a second export in the same period, with a second floor. The entry
+now keeps its reservation. A forged reservation must not become that of the site's own cohort, so its cohort ids get a prefix, and its price must be finite and not negative.
+
+## Charges before the first offer
+
+Under epochs, every offer depends on noisy counts that are charged first, and the replicas accept a charge only under a key that an offer has pinned.
+
+| Option | Consequence |
+|---|---|
+| An empty offer first | A search that is waiting for the site can read it as `not_approved` |
+| Let the first entry pin the key | An entry's command does not name its token, so one that is in flight during a rotation could pin the old key |
+| **An offer that only pins the key** | One more command. Replicas of release 0.7.0 ignore the flag |
+
+Those replicas also reject the new entries, which first made an upgraded site look unapproved. Their ledger pages state no entry format, so the site now sends them an approved
+offer without cohorts, and they exclude it for its answer version.
+
+The plan was to list each family query in the ledger, for a restored coordinator. Analysts can read ledgers, and a query's coefficients come from sites that may withhold their evidence, so no entry lists one.
 
 ## What the tests and the first integration found
 
@@ -49,7 +70,7 @@ derived from the secret and stored nowhere else.
 | One damaged byte in SQLite's schema raises `UnicodeDecodeError`, not `sqlite3.Error`, and the site crashed at every boot | Both count as damage; the file is set aside |
 | A coordinator restored from a backup lacked charges that the site had, and would reject their answers. The site noticed only at its next compare-and-swap | A batch with nothing to charge reads the replicas' head, and missing entries are sent again. The offer is repeated too |
 
-The progress signal first counted blocks read, which tells the row count to within one block. It is now a flag, sampled once a poll.
+The progress signal first counted blocks read, which tells the row count to within one block. It is now a flag, which [stays set for two seconds](answer-timing.md).
 
 ## The audit of the executors
 

@@ -1,5 +1,7 @@
 # A budget that searches cannot destroy
 
+[Epochs](epochs.md) have replaced these quotas, and `benchmarks.nightly_cluster` now follows them. The commands below are those of release 0.7.0 or earlier.
+
 ## Problem
 
 The site enforced two lifetime limits and nothing else. Every new roster, threshold or subset selects other row-level queries,
