@@ -72,6 +72,7 @@ class ScriptedSite:
         self.choose_action = lambda batch: "answer"
         self.alter_body = lambda query, body: body
         self.answer_code_version = ANSWER_CODE_VERSION
+        self.lifetime_rho = 1.0
         self.held_batches = {}
         # By cohort id and round. A real site refuses a second query of a round, and this one counts it.
         self.charge_counts = Counter()
@@ -122,7 +123,7 @@ class ScriptedSite:
             cohorts,
             digest,
             allows_evidence_bundles,
-            1.0,
+            self.lifetime_rho,
             self.answer_code_version,
             cohort_signatures=signatures,
             definitions=self.dictionary.select_definitions(set(names).intersection(self.dictionary.names)),

@@ -1,30 +1,25 @@
 """`reference --roster-from` gives the published graph, or says why it cannot."""
 
 import shutil
+from datetime import date
 from itertools import pairwise
 
 import pandas as pd
 import pytest
-from fedcausal.simulation.added_cohorts import PooledCohorts
-from fedcausal.site.lifecycle.frozen_cohorts import PlannedCohort, describe_addition
-from fedcausal.site.publication.release_plan import combine_cohorts
 
 from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
-from fedcausal.ingest.digest import compute_content_digest
-from fedcausal.privacy.keys import SiteKeys
-from fedcausal.protocol.roster import NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.simulation.local_cluster import create_local_cluster
-from fedcausal.simulation.local_study import derive_site_secret, open_study
+from fedcausal.simulation.local_study import open_study
 from testbed.coordinator_cluster import wait_until
-from testbed.scripted_site import DICTIONARY, create_table
+from tests.support.calendar import set_date, simulate_calendar
 from tests.support.commands import run_command
 from tests.support.system_studies import create_study, read_graph
 
 
 @pytest.fixture(scope="module")
 def reference_after_addition(tmp_path_factory):
-    """The study holds exactly the records of the sites, one of which froze them in steps, with a pool."""
+    """The study holds exactly the records of the sites, one of which froze them in steps."""
     directory = tmp_path_factory.mktemp("addition")
     study = open_study(create_study(directory / "study", "demo", 0, 2, 8, 40_000))
     shutil.copytree(directory / "study", directory / "whole")
@@ -34,13 +29,14 @@ def reference_after_addition(tmp_path_factory):
     mapping_path.write_text('patient_id = "mrn"')
     addition_directory = directory / "additions" / name
     addition_directory.mkdir(parents=True)
-    # One large addition among 15 small ones, which are released as a pool at once.
-    shares = [0.4, 0.43, 0.58, *(0.61 + 0.03 * index for index in range(13)), 1]
+    # One large addition is sealed at once, and the small ones around it together on the next count date.
+    shares = [0.6, 0.64, 0.88, 0.92, 0.96, 1]
     bounds = [round(share * len(records)) for share in shares]
     for index, (start, stop) in enumerate(pairwise(bounds)):
         records[start:stop].to_parquet(addition_directory / f"{index:02}.parquet", index=False)
     records[: bounds[0]].to_parquet(path, index=False)
     with (
+        simulate_calendar(directory / "date", date(2027, 1, 22)),
         create_local_cluster(study, 1, directory / "cluster", 1, thread_count=1) as cluster,
         cluster,
         Client(cluster.read_credential(), retry_timeout=300) as client,
@@ -55,7 +51,9 @@ def reference_after_addition(tmp_path_factory):
             assert (
                 run_command("site", "snapshot", *arguments, "--add", "--mapping", mapping_path).exit_code == 0
             )
-        wait_until(lambda: count_cohorts() == 17, timeout=300)
+        wait_until(lambda: count_cohorts() == 2, timeout=300)
+        set_date(date(2027, 2, 1))
+        wait_until(lambda: count_cohorts() == 3, timeout=300)
         search_id = client.wait_for_search(client.submit_search().search_id, timeout=600).search_id
         client.download_results(search_id, directory / "published")
     options = "-o", directory / "pooled", "--seed", 1, "--roster-from", directory / "published"
@@ -76,27 +74,6 @@ def test_graph_with_an_addition_is_reproduced(reference_after_addition):
     assert read_graph(directory / "added") == read_graph(directory / "published")
     result = run_command("reference", directory / "whole", "-o", directory / "repeated", *options)
     assert result.exit_code == 2 and "no exports of site" in result.stderr
-
-
-@pytest.mark.parametrize("is_pooled", [False, True])
-def test_addition_with_an_id_of_release_0_3_0_is_matched(is_pooled):
-    keys, tables = SiteKeys(derive_site_secret(1, "north")), list(map(create_table, range(3)))
-    digests = list(map(compute_content_digest, tables))
-    first, earlier, later = (
-        PlannedCohort(keys.describe_cohort(digest, DICTIONARY, table.variable_names, NoisePlan()), table)
-        for table, digest in zip(tables, digests, strict=True)
-    )
-    additions = [earlier, describe_addition(keys, DICTIONARY, first.cohort, later, digests[2], 0)]
-    if is_pooled:
-        additions = [combine_cohorts(additions, DICTIONARY, keys, NoisePlan())]
-    cohorts = tuple(
-        RosterCohort(item.cohort.cohort_id, item.cohort.variable_names, NoisePlan(), 1)
-        for item in (first, *additions)
-    )
-    roster = Roster(DICTIONARY, (RosterSite("north", cohorts),))
-    source = PooledCohorts(DICTIONARY, {"north": tables[0]}, {"north": tables[1:]}, roster, 1, 1)
-    counts = [cohort.noisy_record_count for cohort in source.build_roster()[0].sites[0].cohorts]
-    assert counts == pytest.approx([item.table.row_count for item in (first, *additions)], abs=150)
 
 
 def test_graph_of_a_site_with_another_noise_plan_is_reproduced(tmp_path):

@@ -32,8 +32,7 @@ def model():
 
 @pytest.fixture(autouse=True)
 def calendar(tmp_path):
-    with simulate_calendar(tmp_path / "date"):
-        set_date(START_DATE)
+    with simulate_calendar(tmp_path / "date", START_DATE):
         yield
 
 

@@ -13,7 +13,9 @@ from fedcausal.coordinator.searches.quorum_check import QuorumCheck
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.searches.stored_roster import assess_stored_sites, is_equivalent
 from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.state.commands.searches import ResumeSearch
 from fedcausal.coordinator.state.official_settings import get_official_settings
+from fedcausal.coordinator.state.store import Writer
 from fedcausal.discovery.validation import check_settings
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
@@ -36,12 +38,13 @@ class Preparation:
     def __init__(
         self,
         services: Services,
+        writer: Writer,
         collector: AnswerCollector,
         planner: Planner,
         tracker: ProgressTracker,
         search_id: str,
     ) -> None:
-        self._store, self._search_id = services.store, search_id
+        self._store, self._writer, self._search_id = services.store, writer, search_id
         self._collector, self._planner, self._tracker = collector, planner, tracker
         self.enrolment = Enrolment(services, collector, planner)
         self._quorum = QuorumCheck(self._store, SiteHistory(self._store, services.answer_index), search_id)
@@ -77,7 +80,7 @@ class Preparation:
                     if is_complete(plan):
                         return assessment
                     if is_paused:
-                        await pause_search("the sites are a quorum again; deriving the query plan", ())
+                        await self._writer.commit(ResumeSearch(self._search_id))
                     self._tracker.update_progress(phase="planning")
                     await self._planner.derive_round(assessment.roster, assessment.plans_digest)
                     continue

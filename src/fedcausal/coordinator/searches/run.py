@@ -60,7 +60,7 @@ class SearchRun:
         self._site_service, self._search_id = site_service, search_id
         self._collector = AnswerCollector(self._store, site_service, self._status.settings.site_timeout)
         self._tracker = ProgressTracker(writer, search_id)
-        self._preparation = Preparation(services, self._collector, planner, self._tracker, search_id)
+        self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
         self._position_at_crash = "", 0
         self._change_counts: Counter[str] = Counter()

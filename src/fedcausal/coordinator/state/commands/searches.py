@@ -169,6 +169,18 @@ class PauseSearch(Command, frozen=True):
         )
 
 
+class ResumeSearch(Command, frozen=True):
+    """Ends a pause before the search has a roster."""
+
+    search_id: str
+
+    needs_upgrade: ClassVar[bool] = True
+
+    def apply(self, state: State) -> None:
+        search = _get_active_search(state, self.search_id)
+        search.status = replace(search.status, state="running", excluded_sites=(), pause_reason="")
+
+
 class DecideTests(Command, frozen=True):
     roster_version: str
     digest: str
