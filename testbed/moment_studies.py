@@ -12,7 +12,7 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey
-from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Cohort, NoisePlan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.test_keys import build_batch
@@ -20,7 +20,7 @@ from fedcausal.queries.executor import compute_answers
 from fedcausal.queries.registry import check_answer, get_query_price
 from fedcausal.simulation.exact_mechanism import ExactMechanism
 
-QUERIES = (CountQuery(), MarginalQuery(), MomentQuery())
+QUERIES = (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())
 
 
 def declare_discrete(name, level_count, variable_type="categorical"):
@@ -98,7 +98,7 @@ class Study:
         return VerdictRule(len(self.dictionary.names), self.engine.compute_records, Thresholds(**thresholds))
 
     def search_graph(self):
-        """Run the default pipeline. Row-level tests have no answers, so they are untestable."""
+        """Run the default pipeline. The roster has no plan, so every test is a moment test."""
         return run_analysis(self.roster, (), SearchSettings(), self, DecidedTests(), thread_count=1)
 
     def compute_record(self, x, y, *given):

@@ -478,7 +478,11 @@ def _run_in_background(function: Callable[[], ResponseT]) -> futures.Future[Resp
 
 
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:
-    """Return the canonical key for names in any order."""
+    """Return the canonical key for names in any order.
+
+    With `method` "family", the test uses the plan's regression for the pair and `given` if there is one, and
+    otherwise the moments. The decided test's own key says which.
+    """
     return TestKey(min(x, y), max(x, y), _sort_names(given), method=method)
 
 

@@ -5,16 +5,16 @@ import pytest
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.inspection import Inspector
 from fedcausal.independence.records import RECORD_DTYPE
-from fedcausal.independence.segments import encode_segment
+from fedcausal.independence.segments import encode_segment, filter_segment
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.encoding import compute_digest, decode_arrays
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.tester import TestBatch as Batch
 
 DICTIONARY = build_dictionary([Variable(f"v{index:03}", "continuous") for index in range(101)])
 THRESHOLDS = Thresholds(0.01, 0.002, 0.3), Thresholds(0.2, 0.03, 0.05)
-# Of what commits 5bd2c7f, b5d498b, 226c72b, 13145bf, 7fe1edd and 4c0182a return for `create_segments()`.
+# Of what 5bd2c7f, b5d498b, 226c72b, 13145bf, 7fe1edd, 4c0182a and 82b404f return for `create_segments()`.
 DIGESTS = {
     1: "ff01364bacb0a63025490986d97d37eb",
     2: "8ae02eb4afd8aef38bfe4c9479dd829e",
@@ -22,6 +22,7 @@ DIGESTS = {
     4: "8ae02eb4afd8aef38bfe4c9479dd829e",
     5: "11603dca324e732af90c8b17e9c8fd47",
     6: "11603dca324e732af90c8b17e9c8fd47",
+    7: "11603dca324e732af90c8b17e9c8fd47",
 }
 
 
@@ -43,7 +44,7 @@ def create_segments():
         records["record_count"], records["site_count"] = draw_values(1e6), draw_values(100)
         records["has_opposite_signs"] = draw_values(1) > 0.3
         given = np.full((len(x), given_count), 100, np.int16)
-        segments.append(encode_segment(Batch(x, y, given, given[:, :0]), records))
+        segments.append(encode_segment(Batch(x, y, given, given[:, :0]), records, format_version=1))
     return segments
 
 
@@ -54,3 +55,13 @@ def test_stored_tests_read_as_in_their_own_release(version):
     assert len({summary.verdict for summary in summaries}) == 4
     assert len({flag for summary in summaries for flag in summary.flags}) == 3
     assert compute_digest(msgspec.json.encode(summaries))[:32] == DIGESTS[version]
+
+
+def test_stored_record_keeps_its_bytes_and_its_format():
+    segment = create_segments()[0]
+    inspector = Inspector(Roster(DICTIONARY, (), 7), None, DecidedTests([segment]))
+
+    records = [test.record for test in inspector.list_tests(0, 10_000, Thresholds())]
+
+    assert b"".join(records) == decode_arrays(segment)["records"].tobytes() and len(records[0]) == 40
+    assert filter_segment(segment, lambda batch: batch.x >= 0) == segment

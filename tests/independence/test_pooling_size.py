@@ -15,10 +15,10 @@ def list_adjacent_pairs(study):
 def test_levels_that_no_site_holds_take_no_memory():
     columns = sample_fork(np.random.default_rng(0), 20_000)
     study = Study([columns], [declare_discrete(f"unused_{index}", 200) for index in range(25)])
-    assert Study([columns]).engine.correlations
+    assert Study([columns]).engine.summary
     tracemalloc.start()
     try:
-        assert study.engine.correlations
+        assert study.engine.summary
         assert tracemalloc.get_traced_memory()[1] < 200 << 20
     finally:
         tracemalloc.stop()
@@ -31,5 +31,5 @@ def test_held_levels_beyond_the_limit_are_left_out_of_proposals_only(monkeypatch
     columns = {"level": level} | {name: rng.normal(size=len(level)) + (level == 40) for name in "xy"}
     monkeypatch.setattr(pooling, "_MAX_SLOT_COUNT", 7)
     study = Study([columns], [declare_discrete("level", 200)])
-    assert len(study.engine.correlations.pool_correlations(0).matrix) <= 7
+    assert len(study.engine.summary.order_correlations.matrix) <= 7
     assert list_adjacent_pairs(study) == {("level", "x"), ("level", "y")}

@@ -9,7 +9,7 @@ import pytest
 from fedcausal.independence import parameters
 from fedcausal.independence.moment.moments import count_slots
 from fedcausal.independence.moment.statistic import combine_strata, estimate_stratum
-from fedcausal.independence.records import RECORD_DTYPE
+from fedcausal.independence.records import FORMAT_1_DTYPE
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.tester import create_batch
 from testbed.moment_studies import Study
@@ -66,7 +66,7 @@ def test_records_are_those_of_the_specification(noise_seed):
     x, y, given = zip(*keys, strict=True)
     records = study.engine.compute_records(create_batch(x, y, pad_sets(given)))
 
-    for field in RECORD_DTYPE.names:
+    for field in FORMAT_1_DTYPE.names:
         assert records[field] == pytest.approx(expected[field], rel=1e-3, abs=1e-5), field
     # The keys reach every branch of the specification.
     assert len(sites) > len(set(sites)) == 5

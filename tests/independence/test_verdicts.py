@@ -180,15 +180,16 @@ def test_rare_condition_is_found():
     assert study.summarize_test("condition", "z").verdict == "dependent"
 
 
-def test_conditioner_at_a_small_site_alone_is_inconclusive():
+def test_conditioner_at_a_small_site_alone_removes_no_edge():
     rng = np.random.default_rng(12)
     sites = [sample_fork(rng, row_count, slope=0.0, effect=0.02) for row_count in (300_000, 4000)]
     del sites[0]["z"]
     study = Study(sites)
 
     assert study.summarize_test("x", "y").verdict == "dependent"
-    assert study.summarize_test("x", "y", "z").verdict == "inconclusive"
+    assert study.summarize_test("x", "y", "z").effect_upper > 0.02
     assert study.summarize_test("x", "y", restriction=("z",)).site_count == 1
+    assert [(edge.source, edge.target) for edge in study.search_graph().edges] == [("x", "y")]
 
 
 def test_test_that_noise_dominates_is_never_independent():
@@ -217,7 +218,7 @@ def test_every_released_cohort_is_used_and_small_ones_change_no_verdict():
         [sample_fork(rng, count) for count in (400_000, 300, 300, 20_000)], site_indices=[0, 0, 0, 0]
     )
 
-    (keys,) = study.requested_keys
+    keys = study.requested_keys[0]
 
     assert {key.cohort_id for key in keys} == {"0", "1", "2", "3"}
     assert [study.summarize_test("x", "y", *given).verdict for given in ("", "z")] == [

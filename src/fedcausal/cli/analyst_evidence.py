@@ -55,7 +55,7 @@ def decide_test_command(
         check_recomputable(roster)
         check_variables([x, y, *given], roster.dictionary.names)
     thresholds = source.document.settings.thresholds
-    [test] = source.decide_tests([build_test_key(x, y, given)], thresholds)
+    [test] = source.decide_tests([build_test_key(x, y, given, "family")], thresholds)
     if as_json:
         return print_json(test)
     print_line(f"{wording.describe_key(test.key)}: {test.verdict}", style="bold")

@@ -29,7 +29,7 @@ MARK_LEGEND = (
     "a cause of the other end or of selection into the data; a circle (o), that the data do not say."
 )
 _MARK_NOUNS = {"tail": "a tail", "arrow": "an arrowhead", "circle": "a circle"}
-_REPLICATES = "of the replicates, which resample the sites and simulate the privacy noise"
+_REPLICATES = "of the replicates, in which each test moves by its own error"
 
 _EDGE_MEANINGS = {
     "-->": "{a} is a cause of {b}, directly or indirectly. They may also share an unmeasured cause.",
@@ -73,6 +73,8 @@ _RULE_REASONS = {
     "R10": "Of two paths toward known causes of the other variable, at least one must be a chain of causes.",
 }
 
+_METHOD_PHRASES = {"moment": "", "row_level": "", "family": ", in a regression of the query plan"}
+
 _FLAG_SENTENCES = {
     "heterogeneous": "The size or sign of the effect differs between sites.",
     "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
@@ -96,7 +98,7 @@ def describe_waiting(waiting: WaitingRecords) -> str:
         amount = "an unstated number" if count is None else f"about {count:,}"
         parts.append(f"{amount}, {_WAITING_REASONS[waiting.reason]}")
     if waiting.has_waiting_refresh:
-        parts.append("a refresh, for budget")
+        parts.append("a refresh, for its period")
     return "; ".join(parts)
 
 
@@ -126,7 +128,7 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     conclusion = {
         "dependent": "credibly above",
         "independent": "not credibly above",
-        "inconclusive": "too imprecise to compare with",
+        "inconclusive": "neither clearly above nor clearly under",
     }[test.verdict]
     comparison = f"{conclusion} the minimum effect of {thresholds.min_effect:g}"
     if test.log_p is None or test.record_count is None:
@@ -135,7 +137,7 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
         f"The dependence has strength {test.effect:.3f} (interval {test.effect_lower:.3f} to "
         f"{test.effect_upper:.3f}), {comparison} ({format_p_value(test.log_p)}, before correcting for the "
         f"number of pairs). It rests on about {format_count(test.record_count, 'record')} at "
-        f"{format_count(test.site_count, 'site')}."
+        f"{format_count(test.site_count, 'site')}{_METHOD_PHRASES[test.key.method]}."
     )
 
 

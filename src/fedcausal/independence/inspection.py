@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,7 +13,9 @@ from fedcausal.independence.description import TestDescription
 from fedcausal.independence.earlier_verdicts import LAST_EARLIER_VERSION, summarize_earlier_tests
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.segments import SEGMENT_FORMAT_VERSION, get_stored_bytes
 from fedcausal.independence.verdicts import VERDICT_NAMES, VerdictRule
+from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.graph_document import TestKey, TestSummary, VerdictName
 from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import Roster
@@ -24,7 +27,7 @@ from fedcausal.protocol.tester import TestBatch, TestOutcomes
 @dataclass(frozen=True)
 class InspectedTest:
     summary: TestSummary
-    # The stored statistics.
+    # The stored statistics, in the format of the roster's release. Every format starts with FORMAT_1_DTYPE.
     record: bytes
 
 
@@ -61,6 +64,14 @@ class Inspector:
     def decide_batch(self, batch: TestBatch) -> Records:
         return self.decided_tests.decide_tests(batch, lambda part: self.load_engine().compute_records(part))
 
+    @cached_property
+    def has_families(self) -> bool:
+        """A bundle lacks the plan and its answers if one of its sources withholds its evidence."""
+        try:
+            return bool(self.load_engine().families.designs)
+        except NotFoundError:
+            return False
+
     def resolve_key(self, key: TestKey) -> TestKey:
         """Find a family test's regression in the plan. A test outside the plan uses the moments."""
         if key.method == "moment" or self.roster.test_code_version <= LAST_EARLIER_VERSION:
@@ -69,7 +80,8 @@ class Inspector:
             return key
         get_index = self.roster.dictionary.get_index
         given = frozenset(map(get_index, key.given))
-        index = self.load_engine().families.find_regression(get_index(key.x), get_index(key.y), given)
+        pair = get_index(key.x), get_index(key.y)
+        index = self.load_engine().families.find_regression(*pair, given) if self.has_families else None
         if index is None or key.restriction:
             return TestKey(key.x, key.y, key.given, key.restriction)
         return TestKey(key.x, key.y, key.given, (), "family", index)
@@ -152,7 +164,8 @@ class Inspector:
             summaries = summarize_earlier_tests(version, batch, dictionary.names, get_records, thresholds)
         else:
             summaries = self.create_verdict_rule(thresholds, get_records).summarize_tests(batch, dictionary)
-        records = get_records(batch)
+        format_version = 1 if version <= LAST_EARLIER_VERSION else SEGMENT_FORMAT_VERSION
+        records = get_stored_bytes(get_records(batch), format_version)
         return [
             InspectedTest(summary, record.tobytes())
             for summary, record in zip(summaries, records, strict=True)

@@ -1,5 +1,7 @@
 """The stored form of a batch of decided tests."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,16 +19,32 @@ def view_record_bytes(records: Records) -> NDArray[np.uint8]:
     return np.ascontiguousarray(records).view(np.uint8).reshape(len(records), RECORD_DTYPE.itemsize)
 
 
-def encode_segment(batch: TestBatch, records: Records) -> bytes:
+def get_stored_bytes(records: Records, format_version: int) -> NDArray[np.uint8]:
+    """Like `view_record_bytes`, with only the fields that `format_version` has."""
+    return view_record_bytes(records)[:, : (FORMAT_1_DTYPE if format_version == 1 else RECORD_DTYPE).itemsize]
+
+
+def filter_segment(
+    segment: bytes | memoryview, select_rows: Callable[[TestBatch], NDArray[np.bool_]]
+) -> bytes:
+    """Return the selected tests, in the format of `segment`."""
+    batch, records = decode_segment(segment)
+    is_kept = select_rows(batch)
+    return encode_segment(
+        batch.select_rows(is_kept), records[is_kept], int(decode_arrays(segment)["format_version"])
+    )
+
+
+def encode_segment(batch: TestBatch, records: Records, format_version: int = SEGMENT_FORMAT_VERSION) -> bytes:
     return encode_arrays(
         {
-            "format_version": np.array(SEGMENT_FORMAT_VERSION, np.int32),
+            "format_version": np.array(format_version, np.int32),
             "method": np.array(batch.method, np.uint8),
             "x": batch.x.astype(np.int16, copy=False),
             "y": batch.y.astype(np.int16, copy=False),
             "z": batch.z.astype(np.int16, copy=False),
             "restriction": batch.restriction.astype(np.int16, copy=False),
-            "records": view_record_bytes(records),
+            "records": np.ascontiguousarray(get_stored_bytes(records, format_version)),
         }
     )
 

@@ -35,9 +35,11 @@ _MAX_EXACT_TAIL_Z = 30.0
 
 
 def compute_limits(thresholds: Thresholds, variable_count: int) -> Limits:
-    """`alpha` is divided among the pairs, but among no fewer than give the default DEPENDENT_Z."""
+    """`alpha` is divided among all pairs' statistics, but among no fewer than give DEPENDENT_Z by default."""
     normal, pair_count = NormalDist(), variable_count * (variable_count - 1) // 2
-    default_tail = min(normal.cdf(-parameters.DEPENDENT_Z), Thresholds().alpha / (2 * max(pair_count, 1)))
+    default_tail = min(
+        normal.cdf(-parameters.DEPENDENT_Z), Thresholds().alpha / (len(COMPONENT_NAMES) * max(pair_count, 1))
+    )
     tail = max(default_tail * thresholds.alpha / Thresholds().alpha, 1e-300)
     # Rounding removes any difference between the platforms' logarithms.
     return Limits(round(-normal.inv_cdf(tail), 4), thresholds.min_effect, thresholds.max_undetected_effect)

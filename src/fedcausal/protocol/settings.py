@@ -61,8 +61,8 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_depth: Annotated[int, Meta(ge=0)] | None = None
     thresholds: Thresholds = Thresholds()
     knowledge: Knowledge = Knowledge()
-    # Only an official search replaces the official graph. An exploratory one has a smaller quota, and a
-    # stored-only one asks no site and costs nothing.
+    # Only an official search replaces the official graph. A stored-only one reads the roster of that graph,
+    # and asks no site.
     kind: SettingsKind = "official"
     quorum: Quorum = Quorum()
     # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.

@@ -81,7 +81,7 @@ class LocalCluster:
 
     @contextlib.contextmanager
     def compile_kernels(self) -> Iterator[None]:
-        """Compile the row-level kernels in one more process, ahead of the sites' first use of them."""
+        """Compile the search's kernels in one more process, ahead of the sites' first use of them."""
         arguments = ["fedcausal.simulation.warm_up"]
         node = Node("warm-up", self.directory, arguments, self.directory / "logs" / "warm-up.log")
         try:

@@ -32,7 +32,7 @@ def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]
     Nothing then tests or predicts that set, so it counts if its correlations are large enough.
     """
     is_observed = evidence.summary.observed_shares > 0
-    is_active = (is_observed & ~np.eye(len(is_observed), dtype=np.bool_)).any(axis=1)
+    is_active = np.count_nonzero(is_observed & ~np.eye(len(is_observed), dtype=np.bool_), axis=1) > 0
     # Its inputs stand in for a derived variable.
     is_active[list(evidence.summary.inputs)] = False
     is_unobserved = ~is_observed & is_active[:, None]

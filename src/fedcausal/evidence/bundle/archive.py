@@ -14,7 +14,7 @@ from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME, encode_search_inputs
 from fedcausal.evidence.concealment import Concealment, list_plan_withholders
 from fedcausal.graph.phrases import join_some_names
-from fedcausal.independence.segments import decode_segment, encode_segment
+from fedcausal.independence.segments import filter_segment
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.endorsement import BundleKey, Endorsement
@@ -160,9 +160,7 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
 def _remove_covered_tests(segment: bytes | memoryview, concealment: Concealment) -> bytes | memoryview:
     if not concealment.withheld_sites:
         return segment
-    batch, records = decode_segment(segment)
-    is_kept = ~concealment.find_covered_tests(batch)
-    return encode_segment(batch.select_rows(is_kept), records[is_kept])
+    return filter_segment(segment, lambda batch: ~concealment.find_covered_tests(batch))
 
 
 def _group_answers(answers: Iterable[SignedAnswer]) -> Iterator[list[SignedAnswer]]:

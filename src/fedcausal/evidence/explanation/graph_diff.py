@@ -5,12 +5,13 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from fedcausal.graph.pairs import format_leaning, format_marks
 from fedcausal.graph.phrases import join_names, join_some_names
-from fedcausal.protocol.dictionary import Derivation, Dictionary, Subgroup, Tier, Variable
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.graph_document import Grade, GraphDocument
-from fedcausal.protocol.roster import Roster, RosterSite
+from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import Knowledge
 
 # Two noisy counts of the same records differ by less than one of these.
@@ -139,10 +140,15 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
     changes = [
         InputChange("data", _describe_snapshot_change(old_sites[site.name], site))
         for site in new.sites
-        if old_sites.get(site.name, site) != site
+        if _list_cohorts(old_sites.get(site.name, site)) != _list_cohorts(site)
     ]
-    if names := sorted({item.name for item in _list_entries(old.dictionary) ^ _list_entries(new.dictionary)}):
+    if names := sorted({name for name, _ in _list_entries(old.dictionary) ^ _list_entries(new.dictionary)}):
         changes.append(InputChange("roster", f"The dictionary changed for {join_names(names)}."))
+    if old.plan and new.plan and old.plan != new.plan:
+        description = (
+            "The query plan was derived anew, so the causal order and the family regressions can differ."
+        )
+        changes.append(InputChange("roster", description))
     if old.test_code_version != new.test_code_version:
         description = (
             f"The test code changed from version {old.test_code_version} to {new.test_code_version}."
@@ -151,12 +157,27 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
     return changes
 
 
-def _list_entries(dictionary: Dictionary) -> set[Variable | Derivation | Subgroup | Tier]:
-    return {*dictionary.variables, *dictionary.derivations, *dictionary.subgroups, *dictionary.tiers}
+def _list_cohorts(site: RosterSite) -> list[RosterCohort]:
+    """A cohort's family queries follow from the plan."""
+    return [replace(cohort, query_ids=()) for cohort in site.cohorts]
+
+
+def _list_entries(dictionary: Dictionary) -> set[tuple[str, object]]:
+    """Return each variable and declaration, with the name of its variable."""
+    groups = (
+        dictionary.variables,
+        dictionary.derivations,
+        dictionary.subgroups,
+        dictionary.tiers,
+        dictionary.follow_ups,
+    )
+    kinds = {"count": dictionary.counts, "date": dictionary.dates, "common_scale": dictionary.common_scales}
+    entries: set[tuple[str, object]] = {(name, kind) for kind, names in kinds.items() for name in names}
+    return entries.union((item.name, item) for group in groups for item in group)
 
 
 def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
-    # A pool of added patients is replaced as it grows, so only the first cohort identifies the snapshot.
+    # The first cohort identifies the snapshot.
     has_grown = old.cohorts[:1] == new.cohorts[:1] and old.noisy_record_count < new.noisy_record_count
     counts = f"about {old.noisy_record_count:,} records before, {new.noisy_record_count:,} now"
     if has_grown:
@@ -169,7 +190,7 @@ def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
         return (
             f"Site {new.name} {'; '.join(changes)}. That gives new noise even to the same records: {counts}."
         )
-    return f"Site {new.name} has a new snapshot, or has pooled its additions anew: {counts}."
+    return f"Site {new.name} has a new snapshot, or other additions: {counts}."
 
 
 def _list_release_changes(old: RosterSite, new: RosterSite) -> list[str]:

@@ -82,7 +82,9 @@ def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStabi
     from fedcausal.evidence.explanation.site_omission import find_adjacent_pairs, list_omitted_sites
 
     edges = graph.edges if is_recomputable(inspector.roster) else ()
-    entries = assess_adjacencies(edges, graph.settings.thresholds, inspector, {})
+    entries = assess_adjacencies(
+        edges, graph.settings.thresholds, inspector, {}, bool(edges) and inspector.has_families
+    )
     sites = list_omitted_sites(graph, inspector.roster) if entries else []
     adjacent_pairs = {site: find_adjacent_pairs(graph, inspector, site) for site in sites}
     is_complete = bool(sites) or len(graph.sites) == 1
@@ -107,14 +109,19 @@ def assess_adjacencies(
     thresholds: Thresholds,
     inspector: "Inspector",
     known_descriptions: Mapping[TestKey, "TestDescription"],
+    has_families: bool,
 ) -> list[EdgeStability]:
-    """A required edge has no entry, because no site and no threshold can remove it."""
+    """A required edge has no entry, because no site and no threshold can remove it.
+
+    Unless `has_families`, an edge that rests on a family test has none either.
+    """
     groups = [
         list(dict.fromkeys([key, edge.adjusted_test or key, TestKey(key.x, key.y)]))
         for edge in edges
         if "required" not in edge.flags
         for key in list_adjacency_keys([edge])
     ]
+    groups = [group for group in groups if has_families or all(key.method != "family" for key in group)]
     keys = [key for group in groups for key in group]
     missing_keys = [key for key in keys if key not in known_descriptions]
     descriptions = {**known_descriptions, **inspector.describe_tests(missing_keys)}

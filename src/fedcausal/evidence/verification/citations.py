@@ -13,7 +13,7 @@ from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.evidence.wording import describe_key
 from fedcausal.independence.inspection import InspectedTest, Inspector
-from fedcausal.independence.records import RECORD_DTYPE
+from fedcausal.independence.records import FORMAT_1_DTYPE
 from fedcausal.protocol.graph_document import GraphDocument, TestSummary
 
 
@@ -50,6 +50,6 @@ def _describe_unlisted_pairs(graph: GraphDocument) -> Iterator[str]:
 
 
 def _matches_record(cited: TestSummary, test: InspectedTest) -> bool:
-    [record] = np.frombuffer(test.record, RECORD_DTYPE)
+    [record] = np.frombuffer(test.record, FORMAT_1_DTYPE, count=1)
     figures = (cited.effect, record["effect"]), (cited.site_count, record["site_count"])
     return all(value is not None and math.isclose(value, stored, rel_tol=1e-5) for value, stored in figures)

@@ -257,7 +257,7 @@ class FamilyFit:
 
     def _pool_sites(self, sites: Indices) -> _Pool:
         weights = self._weights[sites]
-        factors = (multiply(weights**2, self._filter_factors[sites] ** 4)) ** 0.25
+        factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(self._filter_factors[sites] ** 2))))
         information = multiply(weights, self._information[sites].reshape(len(sites), -1))
         information = information.reshape(len(factors), -1)
         total, measured = information[0, 0], information.diagonal()

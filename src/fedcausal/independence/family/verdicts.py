@@ -100,8 +100,9 @@ def judge_intervals(
     is_dependent = effect - misfit > np.maximum(
         np.maximum(dependent_z * error, null_limit + parameters.NOISE_MARGIN * noise_error), 2 * min_effect
     )
+    is_dependent &= effect - misfit - min(parameters.INDEPENDENT_Z, dependent_z) * error > min_effect
     is_null = (effect <= null_limit) | (effect <= np.minimum(null_limit + misfit, small_effect))
-    is_precise = effect + parameters.INDEPENDENT_Z * error < max_undetected_effect
+    is_precise = effect + misfit + parameters.INDEPENDENT_Z * error < max_undetected_effect
     otherwise = np.where(is_null & is_precise, Verdict.INDEPENDENT.value, Verdict.INCONCLUSIVE.value)
     return np.where(is_dependent, Verdict.DEPENDENT.value, otherwise)
 

@@ -17,7 +17,7 @@ import { getSearchLabel } from "./search_list.js";
 
 const KINDS = [
   ["exploratory", "Exploratory"],
-  ["stored_only", "Stored answers only: no cost"],
+  ["stored_only", "Stored answers only: asks no site"],
   ["official", "Official: replaces the graph"],
 ];
 const ESTIMATE_DELAY_MS = 250;

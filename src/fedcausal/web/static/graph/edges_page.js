@@ -77,7 +77,7 @@ export class EdgesPage {
     const definitions = [
       "Strength: the partial correlation in the weakest test, without a sign; open an edge for its signed effect.",
       "Stable: a search without any one site finds the edge too, and its tests hold under stricter thresholds.",
-      this.hasSupport && "Support: the share of replicates, with resampled sites and new noise, that agree.",
+      this.hasSupport && "Support: the share of replicates, in which each test moves by its own error, that agree.",
     ];
     this.element = createCard(
       "Edges",
