@@ -171,7 +171,7 @@ def _list_entries(dictionary: Dictionary) -> set[tuple[str, object]]:
         dictionary.tiers,
         dictionary.follow_ups,
     )
-    kinds = {"count": dictionary.counts, "date": dictionary.dates, "common_scale": dictionary.common_scales}
+    kinds = {"count": dictionary.counts, "date": dictionary.dates}
     entries: set[tuple[str, object]] = {(name, kind) for kind, names in kinds.items() for name in names}
     return entries.union((item.name, item) for group in groups for item in group)
 
