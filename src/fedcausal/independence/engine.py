@@ -143,10 +143,7 @@ class TestEngine:
         ]
         derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
         learned = {
-            variable: learn_shapes(
-                [item[variable] for item in profiles if variable in item],
-                dictionary.names[variable] in dictionary.dates,
-            )
+            variable: learn_shapes([item[variable] for item in profiles if variable in item])
             for variable in sorted(set().union(*profiles) - derived)
             if self.site_variables[:, variable].any()
         }

@@ -61,7 +61,7 @@ Records = NDArray[np.void]
 
 def compute_errors(records: Records) -> NDArray[np.float64]:
     """A statistic with several cells has a lower z-score than its effect over the error of one cell."""
-    ratios = records["effect"].astype(np.float64) / np.maximum(records["z_score"], 1)
+    ratios = records["effect"].astype(np.float64) / np.maximum(records["z_score"], 2)
     return np.maximum(np.maximum(records["standard_error"], ratios), 1e-15)
 
 

@@ -34,7 +34,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
     limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
     size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
-    if size < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair):
+    is_small = size < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair)
+    if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
         # Even a cancellation would hide no notable edge.
         limit = 1.0
     for test in evidence.open_challenges[pair]:

@@ -27,8 +27,8 @@ Flags = NDArray[np.bool_]
 _MIN_UNADJUSTED_SHARE = 0.03
 # From this share on, moments cannot tell a mediator from a common effect.
 _MIN_MEDIATOR_SHARE = 0.3
-# Bounds the factor by which missing or clipped values change a variance.
-_MAX_VARIANCE_RATIO = 5.0
+# Bounds the factor by which missing or clipped values, or a subgroup, change a variance.
+_MAX_VARIANCE_RATIO = 6.0
 # A model fits a correlation if it leaves this share of it, or this many standard errors.
 _FIT_SHARE, _FIT_Z = 0.3, 3.0
 # A corrected variance must remove this many more edges than it adds.
@@ -63,7 +63,12 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
         is_member = np.array([summary.selectors.get(item) == selector for item in range(len(is_parent))])
         for hub in np.flatnonzero((is_linked[is_member].sum(axis=0) > 2) & ~is_member).tolist():
             members = _select_neighbours(correlations, is_linked[hub] & is_member, hub)
-            rows, variance = starts[members], _fit_variance(correlations, is_parent, hub, members)
+            rows, variance = (
+                starts[members],
+                _fit_variance(
+                    correlations, is_parent, hub, members, summary.subgroup_shares[members[0], members[0]]
+                ),
+            )
             paths = np.outer(matrix[starts[hub], rows], matrix[starts[hub], rows]) * (1 - np.eye(len(rows)))
             corrected[np.ix_(rows, rows)] -= paths * (1 / variance - 1)
     deviations = np.sqrt(variances).repeat(np.diff(starts))
@@ -106,7 +111,10 @@ def advance_mediators(summary: Summary, order: list[int], is_parent: Flags, must
     return order
 
 
-def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int, neighbours: list[int]) -> float:
+def _fit_variance(
+    correlations: Correlations, is_parent: Flags, hub: int, neighbours: list[int], share: float = 1.0
+) -> float:
+    """`share` is that of the records in which `neighbours` vary."""
     starts, matrix, errors = correlations
     if is_parent[np.ix_(neighbours, neighbours)].sum() < _MIN_REMOVED_COUNT:
         return 1.0
@@ -123,7 +131,7 @@ def _fit_variance(correlations: Correlations, is_parent: Flags, hub: int, neighb
     covariances, paths, explained, pair_errors, is_edge = np.array(cells).T
     roots = explained + paths / np.where(covariances == 0, 1e-12, covariances)
     variance = float(np.median(roots))
-    if not 1 / _MAX_VARIANCE_RATIO < variance < _MAX_VARIANCE_RATIO:
+    if not 1 / _MAX_VARIANCE_RATIO < variance / share < _MAX_VARIANCE_RATIO:
         return 1.0
     remainders = np.abs(covariances - paths / np.maximum(variance - explained, MIN_RESIDUAL_VARIANCE))
     is_removed = remainders < _FIT_SHARE * np.abs(covariances) + _FIT_Z * pair_errors

@@ -123,7 +123,7 @@ def summarize_orders(
     # [a, b]: the votes for a before b, less those against.
     votes = is_parent.sum(axis=0).T + must_precede * is_parent.size
     votes = votes - votes.T
-    order = np.lexsort((_rank_variables(summary), positions.sum(axis=0))).tolist()
+    order: list[int] = np.lexsort((_rank_variables(summary), positions.sum(axis=0))).tolist()
     for variable in order * _SWEEP_COUNT:
         previous = order.index(variable)
         order.remove(variable)

@@ -23,7 +23,11 @@ def remove_refuted_rivals(
     """Return `given` without the added members that could explain only a small share of `edge`."""
     x, y, parents, _ = edge.key
     refuted = set()
-    for rival in sorted(given - parents):
+    # Several inputs together, or the curves of one, explain more than each one's correlation shows.
+    blocks = [
+        inputs | {item} for item, inputs in summary.inputs.items() if x in (item, summary.main_inputs[item])
+    ]
+    for rival in sorted(given.difference(parents, *blocks)):
         test = tests.get((rival, y))
         if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
             correlations = compute_correlations(summary, x, rival, parents)

@@ -12,7 +12,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily, Term, is_strong_product
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.independence.moment.surrogate import compute_correlations, compute_covariances
 from fedcausal.numerics.linear_algebra import compute_norm, multiply, solve
 from fedcausal.queries.family.answer import FamilySums
 
@@ -22,6 +22,8 @@ _MIN_RESIDUAL_SHARE = 0.01
 _SITE_DAMPING = 1.5
 # A term's information is about within this share of that of a feature with variance 1.
 _VARIANCE_TOLERANCE = 0.3
+# ADJUSTMENT_RATIO covers a conditioner whose features omit less than this share of it.
+_MIN_OMITTED_SHARE = 0.03
 # A damped fit has left a score from this z-score on.
 _MIN_REMAINING_Z = 3.0
 # Bounds the factor by which the products of a family are extrapolated to those that it omits.
@@ -237,7 +239,7 @@ class FamilyFit:
         scale = self._correlation_scale * max(
             1, self._predict_variance(variable, given) * pool.information[0, 0] / variances[0]
         )
-        return [
+        estimates = [
             self._combine_sites(
                 sites,
                 tested[index],
@@ -248,6 +250,30 @@ class FamilyFit:
             )
             for column, index in enumerate(kept)
         ]
+        omitted_path = self._predict_omitted_path(variable, given)
+        return [item._replace(lack_of_fit=item.lack_of_fit + omitted_path) for item in estimates]
+
+    def _predict_omitted_path(self, variable: int, given: frozenset[int]) -> float:
+        """Return the part of the paths through `given` that clipped tails and merged levels leave.
+
+        What they omit need not have the sign of the path that the features show.
+        """
+        summary, total = self._summary, 0.0
+        for item in sorted(given & self.family.variables):
+            if (basis := self.family.bases[item]).is_truncated and basis.omitted_share > _MIN_OMITTED_SHARE:
+                ratio = (
+                    parameters.MERGED_LEVEL_RATIO
+                    if summary.is_categorical(item)
+                    else parameters.CLIPPED_TAIL_RATIO
+                )
+                first, second = (
+                    min(compute_norm(compute_correlations(summary, end, item, given - {item})[0]), 0.95)
+                    for end in (variable, self.family.response.variable)
+                )
+                total += (
+                    ratio * basis.omitted_share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
+                )
+        return total
 
     def _predict_variance(self, variable: int, given: frozenset[int]) -> float:
         """Return the variance of the variable's first feature given `given`, by the pooled matrix."""
@@ -324,14 +350,6 @@ class FamilyFit:
         )
         yield from ((ratio, group) for ratio, group in groups if group)
         yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
-        for variable in sorted(given & family.variables):
-            if bases[variable].is_truncated and bases[variable].omitted_share:
-                is_merged = self._summary.is_categorical(variable)
-                ratio = parameters.MERGED_LEVEL_RATIO if is_merged else parameters.CLIPPED_TAIL_RATIO
-                yield (
-                    ratio * bases[variable].omitted_share,
-                    {index for index in adjusted if variable in self._term_variables[index]},
-                )
         for variable in sorted(given - family.required):
             share = max(
                 self._summary.observed_shares[[family.response.variable, *family.required], variable].max(),

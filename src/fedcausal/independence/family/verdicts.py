@@ -148,6 +148,7 @@ def choose_test(older: Test, newer: Test) -> Test:
     # A dependence needs the better model to show at least half of it, and no bias of its size.
     is_confirmed = older.verdict != Verdict.DEPENDENT or (
         (2 * abs(newer.effect) > abs(older.effect) or newer.error > abs(older.effect))
+        and (newer.verdict != Verdict.INDEPENDENT or abs(older.effect) < parameters.PARENT_Z * newer.error)
         and newer.lack_of_fit + parameters.INDEPENDENT_Z * older.error < abs(older.effect)
     )
     return older if is_confirmed else older._replace(verdict=Verdict.INCONCLUSIVE)

@@ -60,10 +60,12 @@ def build_basis(
             directions = np.vstack([directions, complete_basis(directions)])
         rows = multiply(directions[:_MAX_CONTRAST_COUNT], _orthonormalize(indicators[:-1], level_shares))
         main_count = tested_count = len(rows)
+        is_irregular = False
     else:
         rows = np.tile(np.linspace(-1, 1, level_count), (min(level_count - 1, CURVE_BASIS_SIZE), 1)).cumprod(
             0
         )
+        is_irregular &= level_count > CURVE_BASIS_SIZE + 1
         if is_irregular:
             rows = np.vstack([rows, indicators[np.argsort(-level_shares, kind="stable")]])
         rows = _orthonormalize(rows, level_shares)

@@ -7,6 +7,7 @@ import numpy as np
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.moments import ABSENT, Moments
 from fedcausal.independence.strata import Stratum
+from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
@@ -20,6 +21,8 @@ from fedcausal.queries.marginal.answer import (
 )
 
 _POINT_COUNT = 200
+# The clipped values differ as much from each other as from the rest if their tail is this long.
+_MAX_LOG_TAIL_RATIO = 4.0
 
 
 def pool_omitted_shares(
@@ -42,7 +45,7 @@ def pool_omitted_shares(
 
 
 def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
-    """Return, by variable of the dictionary, the share of its linear feature's variance that is clipped.
+    """Return, by variable of the dictionary, the share of its variance that lies among its clipped values.
 
     The features are constant there, so no test adjusts for the differences among those values. The share is 0
     if under 1% of the values are clipped on either side, which the bias bound allows for.
@@ -60,8 +63,17 @@ def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answ
             # The sums are exact integers.
             squares = (_POINT_COUNT * table[codes] - table[codes].sum()) ** 2
             clipped = squares[np.isin(table[codes], limits) & (codes < grid.cell_count)]
-            shares[dictionary.get_index(marginal.variable.name)] = clipped.sum() / max(squares.sum(), 1)
+            shares[dictionary.get_index(marginal.variable.name)] = (
+                clipped.sum() / max(squares.sum(), 1) * _measure_tail_length(marginal) ** 2
+            )
     return shares
+
+
+def _measure_tail_length(marginal: Marginal) -> float:
+    """Return from 0 to 1 how far the outer quantiles lie beyond the central 90%, on a logarithmic scale."""
+    distances = np.abs(marginal.quantiles - marginal.quantiles[MEDIAN_INDEX]) + 1e-30
+    ratio = max(distances[0], distances[-1]) / max(distances[2], distances[-3])
+    return float(np.clip(compute_log(ratio) / _MAX_LOG_TAIL_RATIO, 0, 1))
 
 
 def _has_long_tail(marginal: Marginal) -> bool:

@@ -13,7 +13,6 @@ from fedcausal.numerics.eigenvectors import compute_principal_axes
 from fedcausal.numerics.elementary import compute_cosine
 from fedcausal.numerics.linear_algebra import compute_norm, multiply, orthonormalize_rows, solve
 from fedcausal.protocol.family_queries import Spline
-from fedcausal.queries.family.shapes import DAYS_PER_YEAR
 from fedcausal.queries.profile.answer import BIN_COUNT, Profile
 
 _FREQUENCY_COUNT = 64
@@ -50,16 +49,14 @@ class LearnedShapes(NamedTuple):
     errors: Floats
 
 
-def learn_shapes(profiles: Sequence[Profile], is_date: bool = False) -> LearnedShapes | None:
+def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
     """Return the principal components of the profiles beyond a cubic, or None if all are within the noise."""
     # The count gate leaves a profile without rows.
     if not (profiles := [profile for profile in profiles if profile.row_counts.any()]):
         return None
     lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0)
-    # A season has two half periods in a year, and a few more frequencies for its phase.
-    count = np.clip((2 * (upper - lower) / DAYS_PER_YEAR + 12) * is_date, _FREQUENCY_COUNT, BIN_COUNT - 8)
-    cosines = Shapes(float(lower), float(upper), np.eye(int(count)))
-    weighted_sums, precisions = np.zeros((int(count), 1)), np.full(1, 1e-12)
+    cosines = Shapes(float(lower), float(upper), np.eye(_FREQUENCY_COUNT))
+    weighted_sums, precisions = np.zeros((_FREQUENCY_COUNT, 1)), np.full(1, 1e-12)
     for profile in profiles:
         values, row_count = cosines.evaluate(profile.bin_centers), max(profile.row_counts.sum(), 1.0)
         powers = np.vander(np.linspace(-1, 1, BIN_COUNT), 4)

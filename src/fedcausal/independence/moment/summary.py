@@ -30,6 +30,8 @@ if TYPE_CHECKING:
 
 # A polynomial is in the pooled matrix if its correlation with a first feature exceeds this by 5 errors.
 _MIN_CURVE_CORRELATION = 0.02
+# The polynomials of a smooth ordinal cause explain less than this share of what its line does.
+_MIN_CURVED_SHARE = 0.1
 # A normal variable correlates 0.8 with a threshold at its median, and 0.6 with a logistic mask of slope 2.
 _MIN_MASK_CORRELATION = 0.7
 # A variable that is recorded more often than this leaves the other most of its range.
@@ -262,7 +264,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
             level_shares[index],
             pool.directions[index],
             learned.get(index),
-            item.name in engine.irregular_names,
+            item.name in engine.irregular_names or _is_curved(correlations, index),
         )._replace(omitted_share=float(omitted_shares[index]))
         for index, item in enumerate(dictionary.variables)
     ]
@@ -278,6 +280,13 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         engine.has_dependent_squares,
         np.array([moments.record_count for moments in engine.moments]),
     )
+
+
+def _is_curved(correlations: Correlations, variable: int) -> bool:
+    """A noisy site keeps too few polynomials to show an irregular effect, so a strong curve counts as one."""
+    starts, matrix, _ = correlations
+    squares = matrix[starts[variable] : starts[variable + 1], np.delete(starts[:-1], variable)] ** 2
+    return bool(squares[1:].sum() > _MIN_CURVED_SHARE * squares[0].sum())
 
 
 def _select_degrees(correlations: Correlations) -> list[int]:
