@@ -1,33 +1,34 @@
 """The family test: a pure function of a family, its stored answers, a variable and a conditioning set."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cached_property
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.terms import MASK_POSITION, IndexedFamily, Term, is_strong_product
+from fedcausal.independence.family.damping import (
+    MIN_RESIDUAL_SHARE,
+    Pool,
+    estimate_remaining_steps,
+    measure_damping_bias,
+    orthogonalize,
+    residualize,
+    solve_filtered,
+)
+from fedcausal.independence.family.lack_of_fit import list_uncertain_groups, predict_omitted_path
+from fedcausal.independence.family.terms import IndexedFamily, Term
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations, compute_covariances
-from fedcausal.numerics.linear_algebra import compute_norm, multiply, solve
+from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.numerics.linear_algebra import compute_norm, multiply
 from fedcausal.queries.family.answer import FamilySums
 
-# A feature with a smaller share of its variance left is a function of the conditioners.
-_MIN_RESIDUAL_SHARE = 0.01
 # A site damps more than the pool does, because its slopes are already near the pooled ones.
 _SITE_DAMPING = 1.5
 # A term's information is about within this share of that of a feature with variance 1.
 _VARIANCE_TOLERANCE = 0.3
-# ADJUSTMENT_RATIO covers a conditioner whose features omit less than this share of it.
-_MIN_OMITTED_SHARE = 0.03
-# A damped fit has left a score from this z-score on.
-_MIN_REMAINING_Z = 3.0
-# Bounds the factor by which the products of a family are extrapolated to those that it omits.
-_MAX_OMITTED_PRODUCT_RATIO = 10.0
 
 
 class Estimate(NamedTuple):
@@ -46,29 +47,6 @@ class Estimate(NamedTuple):
     # For each of those, the index of its answer, and its number of complete cases.
     strata: Indices
     record_counts: Floats
-
-
-class _Pool(NamedTuple):
-    """The weighted sums of some sites."""
-
-    information: Floats
-    scores: Floats
-    # The noise on entry (i, j) of `information` has about the deviation `factors[i] * factors[j]`.
-    factors: Floats
-    score_variances: Floats
-    # The diagonal of `information`. Where that is mostly noise, it is the value for a variance of 1.
-    diagonal: Floats
-
-
-def solve_filtered(matrices: Floats, targets: Floats, factors: Floats) -> Floats:
-    """Solve symmetric noisy systems by Tikhonov's method, which damps the eigenvalues within the noise."""
-    size, columns = matrices.shape[-1], factors[..., None]
-    # The noise is now standard normal, so its largest eigenvalue is about 2 * sqrt(size).
-    scaled = matrices / (columns * factors[..., None, :])
-    return (
-        solve(multiply(scaled, scaled) + 4 * size * np.eye(size), multiply(scaled, targets / columns))
-        / columns
-    )
 
 
 def _is_usable(answer: FamilySums | None) -> bool:
@@ -94,10 +72,6 @@ class FamilyFit:
         self._is_released = np.array([item.is_pair_released for item in used], np.bool_).reshape(
             -1, size, size
         )
-        self._term_variables = [
-            frozenset(item.variable for item in term if item.position != MASK_POSITION)
-            for term in family.terms
-        ]
         if not used:
             return
         self._scores = np.array([item.scores for item in used])
@@ -149,7 +123,7 @@ class FamilyFit:
                 *masks,
                 *(
                     index
-                    for index, variables in enumerate(self._term_variables)
+                    for index, variables in enumerate(family.term_variables)
                     if variables and variables <= given
                 ),
             }
@@ -169,10 +143,8 @@ class FamilyFit:
             inverse**2, (pool.score_variances - pool.diagonal)[indices]
         )
         variances = np.maximum(variances, (pool.score_variances / pool.diagonal**2)[indices])
-        differences = self._residualize(pool, [], indices)[:, -1]
-        return _estimate_remaining_steps(pool, indices, differences) - differences[indices], np.sqrt(
-            variances
-        )
+        differences = residualize(pool, self.family.coefficients, [], indices)[:, -1]
+        return estimate_remaining_steps(pool, indices, differences) - differences[indices], np.sqrt(variances)
 
     @cached_property
     def term_effects(self) -> dict[Term, float]:
@@ -204,19 +176,19 @@ class FamilyFit:
             index for index in adjusted if len(self.family.terms[index]) < 2 or not is_gated[:, index].any()
         ]
         is_complete = is_released[:, 0, tested[0]] & ~is_gated[:, adjusted].any(axis=1)
-        is_fixed = self._predict_variance(self.family.response.variable, given) < _MIN_RESIDUAL_SHARE
+        is_fixed = self._predict_variance(self.family.response.variable, given) < MIN_RESIDUAL_SHARE
         if is_fixed or not len(sites := np.flatnonzero(is_complete)):
             return []
         pool = self._pool_sites(sites)
-        weights = self._residualize(pool, tested, adjusted)
-        kept, transform = _orthogonalize(pool, tested, weights[:, :-1])
+        weights = residualize(pool, self.family.coefficients, tested, adjusted)
+        kept, transform = orthogonalize(pool, tested, weights[:, :-1])
         if not kept or (kept[0] and not self._summary.is_categorical(variable)):
             return []
 
         def compute_scores(columns: Floats, indices: list[int]) -> tuple[Floats, Floats]:
             """Return the efficient scores, and the steps by which they were corrected for the damping."""
             differences = columns[:, -1].copy()
-            steps = _estimate_remaining_steps(pool, indices, differences)
+            steps = estimate_remaining_steps(pool, indices, differences)
             differences[indices] -= steps
             return multiply(
                 pool.scores + multiply(pool.information, differences), columns[:, :-1], transform
@@ -224,13 +196,14 @@ class FamilyFit:
 
         residuals, (scores, steps) = multiply(weights[:, :-1], transform), compute_scores(weights, adjusted)
         misfits = parameters.DAMPING_RATIO * np.abs(multiply(steps, pool.information[adjusted], residuals))
-        for ratio, omitted in self._list_uncertain_groups(given, adjusted):
+        for ratio, omitted in list_uncertain_groups(self._summary, self.family, given, adjusted):
             indices = [index for index in adjusted if index not in omitted]
             misfits += ratio * np.abs(
-                compute_scores(self._residualize(pool, tested, indices), indices)[0] - scores
+                compute_scores(residualize(pool, self.family.coefficients, tested, indices), indices)[0]
+                - scores
             )
         weights[adjusted, -1] -= steps
-        misfits += _measure_damping_bias(pool, adjusted, residuals, weights[:, -1])
+        misfits += measure_damping_bias(pool, adjusted, residuals, weights[:, -1])
         variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
         # A term that the family lacks can follow a polynomial of `variable` more closely than its line.
         misfits = np.maximum(misfits, misfits[0] * np.sqrt(variances / variances[0]))
@@ -250,30 +223,8 @@ class FamilyFit:
             )
             for column, index in enumerate(kept)
         ]
-        omitted_path = self._predict_omitted_path(variable, given)
+        omitted_path = predict_omitted_path(self._summary, self.family, variable, given)
         return [item._replace(lack_of_fit=item.lack_of_fit + omitted_path) for item in estimates]
-
-    def _predict_omitted_path(self, variable: int, given: frozenset[int]) -> float:
-        """Return the part of the paths through `given` that clipped tails and merged levels leave.
-
-        What they omit need not have the sign of the path that the features show.
-        """
-        summary, total = self._summary, 0.0
-        for item in sorted(given & self.family.variables):
-            if (basis := self.family.bases[item]).is_truncated and basis.omitted_share > _MIN_OMITTED_SHARE:
-                ratio = (
-                    parameters.MERGED_LEVEL_RATIO
-                    if summary.is_categorical(item)
-                    else parameters.CLIPPED_TAIL_RATIO
-                )
-                first, second = (
-                    min(compute_norm(compute_correlations(summary, end, item, given - {item})[0]), 0.95)
-                    for end in (variable, self.family.response.variable)
-                )
-                total += (
-                    ratio * basis.omitted_share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
-                )
-        return total
 
     def _predict_variance(self, variable: int, given: frozenset[int]) -> float:
         """Return the variance of the variable's first feature given `given`, by the pooled matrix."""
@@ -281,85 +232,16 @@ class FamilyFit:
         rows, conditioners = [summary.correlations.starts[variable]], summary.list_rows(sorted(given))
         return float(compute_covariances(summary.get_matrix(variable), rows, conditioners)[0, 0])
 
-    def _pool_sites(self, sites: Indices) -> _Pool:
+    def _pool_sites(self, sites: Indices) -> Pool:
         weights = self._weights[sites]
         factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(self._filter_factors[sites] ** 2))))
         information = multiply(weights, self._information[sites].reshape(len(sites), -1))
         information = information.reshape(len(factors), -1)
         total, measured = information[0, 0], information.diagonal()
         reliabilities = 1 / (1 + (factors**2 / (_VARIANCE_TOLERANCE * total)) ** 2)
-        diagonal = np.maximum(total + reliabilities * (measured - total), _MIN_RESIDUAL_SHARE * total)
+        diagonal = np.maximum(total + reliabilities * (measured - total), MIN_RESIDUAL_SHARE * total)
         score_variances = diagonal + multiply(weights**2, self._score_noises[sites] ** 2)
-        return _Pool(information, multiply(weights, self._scores[sites]), factors, score_variances, diagonal)
-
-    def _residualize(self, pool: _Pool, tested: list[int], adjusted: list[int]) -> Floats:
-        """Return as columns the weights of each tested term's residual, then the coefficients less the
-        null fit's.
-        """
-        weights = np.zeros((len(pool.scores), len(tested) + 1))
-        weights[tested, range(len(tested))], weights[:, -1] = 1, self.family.coefficients
-        weights[adjusted] = 0
-        rows = pool.information[adjusted]
-        targets = multiply(rows, weights)
-        targets[:, -1] += pool.scores[adjusted]
-        weights[adjusted] = -solve_filtered(rows[:, adjusted], targets, pool.factors[adjusted])
-        return weights
-
-    def _list_uncertain_groups(
-        self, given: frozenset[int], adjusted: Sequence[int]
-    ) -> Iterable[tuple[float, set[int]]]:
-        """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
-        family, bases = self.family, self.family.bases
-        curves, last_curves, interactions, directions = set(), set(), set(), set()
-        strong_products = set()
-        for index in adjusted[1:]:
-            variable, position = family.terms[index][0]
-            basis = bases[variable]
-            if is_strong_product(family.terms[index], family.coefficients[index]):
-                strong_products.add(index)
-            elif len(family.terms[index]) > 1:
-                interactions.add(index)
-            elif basis.is_truncated and position > basis.main_count:
-                curves.add(index)
-                if position >= len(basis.features) - 2:
-                    last_curves.add(index)
-            elif basis.is_truncated and self._summary.is_categorical(variable):
-                directions.add(index)
-        # A product's weight is about that of its factors' effects, and a family has the largest few.
-        strengths = dict.fromkeys(sorted(given), 0.0)
-        for index in adjusted:
-            if len(term := family.terms[index]) == 1 and term[0].variable in given:
-                strengths[term[0].variable] += family.coefficients[index] ** 2
-        weights = {frozenset((a, b)): strengths[a] * strengths[b] for a, b in combinations(strengths, 2)}
-        weights |= dict.fromkeys((self._term_variables[index] for index in sorted(strong_products)), 0.0)
-        pairs = {self._term_variables[index] for index in interactions}
-        total, included = (
-            sum(weights.values()),
-            sum(value for pair, value in weights.items() if pair in pairs),
-        )
-        groups = (
-            (
-                parameters.HELD_OUT_RATIO
-                + min((total - included) / (included + 1e-12), _MAX_OMITTED_PRODUCT_RATIO),
-                interactions,
-            ),
-            (parameters.STRONG_PRODUCT_RATIO, strong_products),
-            (parameters.HELD_OUT_RATIO, curves),
-            (parameters.LAST_CURVE_RATIO, last_curves),
-            (parameters.HELD_OUT_RATIO, directions),
-        )
-        yield from ((ratio, group) for ratio, group in groups if group)
-        yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
-        for variable in sorted(given - family.required):
-            share = max(
-                self._summary.observed_shares[[family.response.variable, *family.required], variable].max(),
-                0.02,
-            )
-            if share < 0.99:
-                yield (
-                    parameters.IMPUTATION_RATIO * (1 - share) / share,
-                    {index for index in adjusted if variable in self._term_variables[index]},
-                )
+        return Pool(information, multiply(weights, self._scores[sites]), factors, score_variances, diagonal)
 
     def _evaluate_sites(self, sites: Indices, adjusted: list[int], pooled_weights: Floats) -> Floats:
         """Return the efficient score, the information and the noise variance of each, by site and feature.
@@ -432,53 +314,3 @@ class FamilyFit:
             self._strata[sites],
             self._record_counts[sites],
         )
-
-
-def _estimate_remaining_steps(pool: _Pool, indices: list[int], differences: Floats) -> Floats:
-    """Return the part of the Newton step of the terms at `indices` that the damping has withheld.
-
-    A score is far more precise than the information. Where a significant score remains, the term's expected
-    information replaces the noisy one. `differences` are the plan's coefficients less the damped fit's.
-    """
-    scores = pool.scores[indices] + multiply(pool.information[indices], differences)
-    variances = (
-        pool.score_variances[indices] + pool.factors[indices] ** 2 * ((pool.factors * differences) ** 2).sum()
-    )
-    return np.where(scores**2 > _MIN_REMAINING_Z**2 * variances, scores / pool.diagonal[indices], 0.0)
-
-
-def _measure_damping_bias(pool: _Pool, indices: list[int], residuals: Floats, differences: Floats) -> Floats:
-    """Return what the terms at `indices` still add to each efficient score, beyond its standard error.
-
-    Many scores that are each within their noise can remain. An information entry's noise is in both factors.
-    """
-    rows, squares, diagonal = pool.information[indices], pool.factors**2, pool.diagonal[indices, None]
-    scores = (pool.scores[indices] + multiply(rows, differences))[:, None]
-    noise_products = np.outer(squares[indices], multiply(squares * differences, residuals))
-    biases = (multiply(rows, residuals) * scores - noise_products) / diagonal
-    score_variances = pool.score_variances[indices] + squares[indices] * multiply(squares, differences**2)
-    variances = np.outer(squares[indices] * score_variances, multiply(squares, residuals**2)) / diagonal**2
-    # A few terms have most of the noise.
-    is_used = variances <= 4 * np.median(variances, axis=0)
-    return np.asarray(
-        np.maximum(np.abs((biases * is_used).sum(axis=0)) - np.sqrt((variances * is_used).sum(axis=0)), 0)
-    )
-
-
-def _orthogonalize(pool: _Pool, tested: Sequence[int], residuals: Floats) -> tuple[list[int], Floats]:
-    """Apply Gram-Schmidt to `residuals`. Return the columns that keep some variance, and their
-    combinations.
-    """
-    transform, kept = np.eye(len(tested)), []
-    covariances = multiply(residuals.T, pool.information, residuals)
-    for index, column in enumerate(transform.T):
-        variance, noise = (
-            multiply(column, covariances, column),
-            np.sum((pool.factors * (multiply(residuals, column))) ** 2),
-        )
-        if variance > max(_MIN_RESIDUAL_SHARE * pool.information[tested[index], tested[index]], 3 * noise):
-            kept.append(index)
-            transform[:, index + 1 :] -= np.outer(
-                column, multiply(column, covariances, transform[:, index + 1 :]) / variance
-            )
-    return kept, transform[:, kept]

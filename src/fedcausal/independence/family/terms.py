@@ -55,6 +55,13 @@ class IndexedFamily:
         return np.array(self.query.coefficients)
 
     @cached_property
+    def term_variables(self) -> list[frozenset[int]]:
+        """For each of `terms`, the variables whose values it reads. A mask reads none."""
+        return [
+            frozenset(item.variable for item in term if item.position != MASK_POSITION) for term in self.terms
+        ]
+
+    @cached_property
     def variables(self) -> frozenset[int]:
         """The regressors."""
         return frozenset(feature.variable for term in self.terms for feature in term)
