@@ -157,7 +157,7 @@ In every case, the deviation is at least 1 / sqrt(2 rho).
 - `tests/site/test_noise_floor.py` asks a running site for every round and fit of an export and of its correction, all aimed at one cell. It replays the noise on a changed table to measure the Fisher information.
   At m = 10, the cell had a deviation of 13.8 for two binary variables, 12.5 with a lifetime rho of 50, and 12.9 to 155 with tied continuous variables at 5,000 or 100,000 records. The difference of the two totals had 31.7.
   Eight copies of a variable gave 8.0, until the moments scaled the features of copies down.
-- `test_authorization.py` runs random commands, clock jumps and hostile requests. A check that knows each patient's id recomputes all three limits.
+- `tests/site/lifecycle/test_limits.py` runs random commands, clock jumps and hostile requests. A check that knows each patient's id recomputes all three limits.
 - Of 18 single changes to the prototype that each disable a limit or a rule, its tests first missed three, and then detected all. That was not repeated on the product.
 
 A model that had written neither the prototype nor this argument reviewed both, and found three faults here, which are fixed and tested. A population's cohort id showed, without noise, whether it was empty

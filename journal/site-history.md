@@ -103,8 +103,6 @@ With 7 variables, nightly additions and yearly exports, the sealed copy has 94 k
 - If the directory, the checkpoint and the cluster all go back, no copy of the later commands exists. `site confirm-spending` shows the last known ones.
 - A running process is trusted after a restore even if it is a clone that missed the other copy's last charges, unless they share a checkpoint or it saw those charges at the coordinator.
 - A site that goes back together with all replicas, and reaches them before any witness of the lost writes does, sees no rollback. Only its checkpoint then shows the lost charges.
-- An empty export that is written and added again still counts twice, with or without a recovery: its inputs equal those of the next night.
-  `test_repeated_export_and_addition_do_not_show_that_the_night_was_empty` is an expected failure.
 - The history starts at the upgrade. A backup from release 0.4.0 or earlier has no write ids, so it conflicts with later commands instead of catching up.
 
 ## Tests

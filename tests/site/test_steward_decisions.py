@@ -102,7 +102,7 @@ def test_changed_definition_needs_approval(approved_site, coordinator, tmp_path,
     offer = coordinator.wait_for_offer(lambda offer: offer.has_waiting_refresh)
     assert (offer.cohorts, offer.dictionary_digests) == (expected.cohorts, expected.dictionary_digests)
     assert "last approval: grade" in run_command("approve", approved_site.path, "--yes").output
-    assert coordinator.dictionary.get_variable("grade") in coordinator.offer.variables
+    assert coordinator.dictionary.get_variable("grade") in coordinator.offer.definitions.variables
 
 
 def test_running_site_advances_a_new_checkpoint(network, coordinator, tmp_path):
