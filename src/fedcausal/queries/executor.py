@@ -56,7 +56,7 @@ def apply_declarations(
     """Return the records that every kind reads: up to each horizon, and with values only in subgroups."""
     definitions = dictionary.select_definitions(variable_names)
     if definitions.follow_ups:
-        table = TruncatedTable(table, definitions)
+        table = TruncatedTable(table, definitions.follow_ups)
     if definitions.subgroups:
         table = SubgroupTable(table, find_selectors(definitions, variable_names))
     return table

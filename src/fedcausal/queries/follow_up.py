@@ -6,15 +6,19 @@ differs (the martingale residual of a constant hazard). The moments and the prof
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
-from fedcausal.protocol.dictionary import Dictionary, FollowUp
+from fedcausal.protocol.dictionary import MIN_HORIZON, Dictionary, FollowUp
 from fedcausal.protocol.errors import InputError
 from fedcausal.queries.marginal.answer import Marginal
+
+# The highest released quantile times this is above nearly all times.
+_HORIZON_MARGIN = 1.05
 
 
 def truncate_follow_up(outcomes: Column, times: Column, horizon: float) -> Column:
@@ -31,12 +35,10 @@ def truncate_follow_up(outcomes: Column, times: Column, horizon: float) -> Colum
 class TruncatedTable:
     """A `CohortTable` whose outcomes and times end at their horizons. It transforms each record alone."""
 
-    def __init__(self, source: CohortTable, dictionary: Dictionary) -> None:
+    def __init__(self, source: CohortTable, follow_ups: Iterable[FollowUp]) -> None:
         self.variable_names, self.block_count = source.variable_names, source.block_count
         self._source = source
-        self._follow_ups = {
-            item.name: item for item in dictionary.follow_ups if item.name in source.variable_names
-        }
+        self._follow_ups = {item.name: item for item in follow_ups if item.name in source.variable_names}
         self._horizons = {item.time: item.horizon for item in self._follow_ups.values()}
         for item in self._follow_ups.values():
             if item.time not in source.variable_names:
@@ -55,6 +57,24 @@ class TruncatedTable:
             elif name in self._horizons:
                 columns[index] = _protect_column(np.minimum(columns[index], np.float32(self._horizons[name])))
         return columns
+
+
+def shorten_horizons(dictionary: Dictionary, time_marginals: Sequence[Marginal]) -> list[FollowUp]:
+    """Return the follow-ups whose released times end well before the horizon, with that end as their horizon.
+
+    A Poisson family's weights and noise allow for the longest exposure. Censoring at a fixed time adds no
+    bias.
+    """
+    ends = {
+        item.variable.name: _HORIZON_MARGIN * float(item.quantiles[-1])
+        for item in time_marginals
+        if item.observed_count
+    }
+    return [
+        replace(item, horizon=ends[item.time])
+        for item in dictionary.follow_ups
+        if MIN_HORIZON < ends.get(item.time, math.inf) < item.horizon
+    ]
 
 
 def get_max_outcome(marginal: Marginal) -> float:

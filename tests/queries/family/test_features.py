@@ -1,18 +1,21 @@
 """Seasons, follow-up time and the moments' jump."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from experiments.family_queries.measurements.feature_designs import (
     measure_moment_noise,
 )
 from fedcausal.ingest.table import MISSING_CODE
+from fedcausal.privacy.mechanism import DiscreteGaussianMechanism
 from fedcausal.protocol.dictionary import FollowUp, Subgroup, build_dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.family_queries import Curve, Family, Levels
 from fedcausal.queries.family.person_time import build_rate_family
 from fedcausal.queries.family.shapes import DAYS_PER_YEAR, list_season_features
 from fedcausal.queries.follow_up import truncate_follow_up
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
-from tests.queries.family.cohorts import Site, create_binary_dictionary, create_table
+from tests.queries.family.cohorts import RHO, Site, compute_sums, create_binary_dictionary, create_table
 
 
 def compute_z_scores(sums):
@@ -66,6 +69,30 @@ def test_shorter_follow_up_does_not_make_a_drug_protective():
         Family(Levels("stroke"), terms, "logit"), build_rate_family(FollowUp("stroke", "days", 1825.0), terms)
     )
     assert compute_z_scores(by_risk)[1] < -15 and abs(compute_z_scores(by_rate)[1]) < 3
+
+
+def test_horizon_far_beyond_a_sites_follow_up_adds_no_noise_and_no_bias():
+    generator = np.random.default_rng(0)
+    drug = generator.random(200_000) < 0.3
+    event_years, censoring_years = generator.exponential(10 / (1 + drug)), generator.exponential(0.3, 200_000)
+    columns = {
+        "drug": drug,
+        "stroke": event_years < censoring_years,
+        "years": np.minimum(event_years, censoring_years),
+    }
+    results = []
+    for horizon in (2.5, 50.0):
+        follow_up = FollowUp("stroke", "years", horizon)
+        dictionary = build_dictionary(
+            create_binary_dictionary(["drug", "stroke"]).variables, follow_ups=[follow_up]
+        )
+        site = Site(columns, dictionary, 1)
+        family = replace(build_rate_family(follow_up, ((Levels("drug"),),)), coefficients=(-0.06, np.log(2)))
+        mechanism = DiscreteGaussianMechanism(bytes(32), Price(RHO, 1.0), 10)
+        [sums] = compute_sums(site.table, site.build_design([family]), mechanism)
+        assert abs(np.linalg.solve(sums.information, sums.scores)[1]) < 0.1
+        results.append(sums.score_deviations[1] / sums.information[1, 1])
+    assert results[1] < 1.1 * results[0]
 
 
 def test_truncation_censors_late_events_and_keeps_the_rate_of_a_count():

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE
 from fedcausal.numerics.products import MAX_MAGNITUDE as MAX_INTEGER
+from fedcausal.protocol.dictionary import FollowUp
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Missing, Spline
 from fedcausal.queries.features import (
     build_continuous_map,
@@ -102,6 +103,7 @@ class FeatureTables:
         time_marginals: Sequence[Marginal] = (),
         filters: Sequence[Levels] = (),
         copy_counts: Mapping[str, int] | None = None,
+        follow_ups: Sequence[FollowUp] = (),
     ) -> None:
         # A variable that fails the marginals' count gate is treated as absent.
         self.marginals = {
@@ -114,6 +116,8 @@ class FeatureTables:
                 self.marginals[name] = marginal
         self._count_noise = noise_factor * math.sqrt(len(marginals))
         self.selectors, self._copy_counts = selectors, copy_counts or {}
+        # Those that end before the dictionary's horizon. No spline of their times changes beyond that end.
+        self.follow_ups = follow_ups
         self._tables: dict[Feature, FeatureTable | None] = {}
         self._bases: dict[str, _ContinuousBasis] = {}
 
@@ -187,7 +191,8 @@ class FeatureTables:
             for loading, curve in zip(feature.loadings, basis.curves, strict=False):
                 values += loading * curve
         else:
-            values = evaluate_spline(feature, basis.values)
+            horizon = min((item.horizon for item in self.follow_ups if item.time == name), default=math.inf)
+            values = evaluate_spline(feature, np.minimum(basis.values, horizon))
         values[MISSING_CELL] = values[CELL_COUNT // 2]
         if not self.marginals[name].zero_count:
             values[ZERO_CELL] = values[CELL_COUNT // 2]

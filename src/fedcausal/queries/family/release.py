@@ -35,6 +35,7 @@ from fedcausal.queries.family.kernel import LOW_RESIDUAL_DIVISOR
 from fedcausal.queries.family.models import Model, assign_chains, build_models
 from fedcausal.queries.family.noise_floor import Precisions, split_precisions
 from fedcausal.queries.family.sums import compute_exact_sums
+from fedcausal.queries.follow_up import TruncatedTable, shorten_horizons
 from fedcausal.queries.marginal.answer import decode_marginals, decode_time_marginals
 from fedcausal.queries.moment.copies import count_copies
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
@@ -77,7 +78,13 @@ def build_design(
     filters = [item for family in query.families for item in family.filters]
     times = decode_time_marginals(dictionary, variable_names, marginal_answer)
     tables = FeatureTables(
-        marginals, float(marginal_answer["noise_factor"][0]), selectors, times, filters, copy_counts
+        marginals,
+        float(marginal_answer["noise_factor"][0]),
+        selectors,
+        times,
+        filters,
+        copy_counts,
+        shorten_horizons(dictionary, times),
     )
     if not (models := build_models(query, tables)):
         return Design(query, tables, models, None)
@@ -104,7 +111,7 @@ def compute_family_answer(
     if not (allocation := design.allocation):
         return encode_family_answer(design.query, families)
     models, cases = design.models, CompleteCases(design.models, design.tables)
-    records = SubgroupTable(table, design.tables.selectors)
+    records = SubgroupTable(TruncatedTable(table, design.tables.follow_ups), design.tables.selectors)
     exact = compute_exact_sums(records, design.tables, models, allocation, cases, thread_count)
 
     precisions = split_precisions(models, allocation.precisions)
