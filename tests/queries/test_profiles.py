@@ -36,7 +36,7 @@ def generate_columns():
     days = generator.uniform(0, DAY_COUNT, ROW_COUNT)
     is_early = np.arange(ROW_COUNT) < 20_000
     columns = {
-        "born": generator.normal(0, 5000, ROW_COUNT).round(),
+        "born": generator.normal(0, 2000, ROW_COUNT).round(),
         "day": np.where(is_early, np.nan, days),
         "dose": generator.choice([10.0, 20.0], ROW_COUNT),
         # Nine records have both it and `day`.
@@ -77,7 +77,7 @@ def test_profile_gives_the_correlation_of_each_variable_with_a_season():
 
 def test_stated_noise_is_that_of_the_coefficients():
     profile, index = get_profiles()["day"], DICTIONARY.get_index("rare")
-    coefficients = get_cosine_basis()[1:] @ profile.sums[:, index] / COSINE_UNIT
+    coefficients = get_cosine_basis(80)[1:] @ profile.sums[:, index] / COSINE_UNIT
     assert coefficients.std() == pytest.approx(
         np.hypot(profile.noises[index], np.sqrt(180_000 / BIN_COUNT)), rel=0.2
     )
@@ -110,10 +110,15 @@ def test_one_record_changes_no_stage_by_more_than_its_sensitivity(value):
         assert ratios["profiles", "sums"] > 0.7
 
 
-def test_released_frequencies_of_a_move_to_the_next_bin_are_within_the_count_unit():
-    basis = get_cosine_basis() / COSINE_UNIT
-    assert np.abs(basis @ basis.T - np.eye(len(basis))).max() < 1e-3
-    assert np.square(np.diff(basis)).sum(axis=0).max() < 1.06**2
+@pytest.mark.parametrize(("year_count", "frequency_count"), [(20, 80), (45, 120)])
+def test_date_has_the_frequencies_of_its_seasons(year_count, frequency_count):
+    generator = np.random.default_rng(3)
+    days = generator.uniform(0, 365 * year_count, 100_000).astype(np.float32)
+    table = MemoryTable({"born": days, "lab": generator.normal(compute_season(days)).astype(np.float32)})
+    answer = answer_summaries(table, DICTIONARY)["profiles"]
+    [profile] = decode_profiles(DICTIONARY, table.variable_names, answer).values()
+    assert answer["coefficients"].shape[1] == frequency_count
+    assert compute_season(profile.bin_centers) @ profile.sums[:, DICTIONARY.get_index("lab")] > 0.25 * 100_000
 
 
 @pytest.mark.parametrize("copy_count", [0, 5])
@@ -133,7 +138,7 @@ def test_cell_of_a_bin_and_a_level_keeps_the_floor(noise_plan, copy_count):
     )
     change = compare_stages(*tables, dictionary, noise_plan)["profiles", "sums"]
     information = np.square(
-        get_cosine_basis() @ change.difference / (COSINE_UNIT * 100 * change.deviation)
+        get_cosine_basis(80) @ change.difference / (COSINE_UNIT * 100 * change.deviation)
     ).sum()
     price = get_round_price(noise_plan.price, "profiles", noise_plan.min_record_count)
     assert 0.3 < information * noise_plan.min_record_count**2 / price.floor_share <= 1

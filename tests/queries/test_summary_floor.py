@@ -84,20 +84,48 @@ def test_level_keeps_the_floor_beside_many_incomplete_variables():
     )
 
 
-@pytest.mark.parametrize("min_record_count", [10, 50])
-@pytest.mark.parametrize(
-    "shares", [{2: 0.34, 3: 0.33, 1: 0.33}, {1: 0.7, 2: 0.3}, {1: 0.97, 2: 0.03}, {0: 0.95, 5: 0.05}], ids=str
-)
-def test_continuous_variables_with_few_values_stay_within_the_floor(shares, min_record_count):
+def measure_moment_share(shares, row_count, min_record_count):
+    """Return the used part of the moments' floor share. The first two values of `shares` are neighbours."""
     generator, price = np.random.default_rng(2), Price(0.125, 0.625)
-    records = generator.choice(np.float32(list(shares)), (300_000, 8), p=list(shares.values()))
+    records = generator.choice(np.float32(list(shares)), (row_count, 8), p=list(shares.values()))
     common, other, *_ = shares
     records[:2] = common
     records[0, 0] = records[1, 1] = other
     with_cell = records.copy()
     with_cell[:2, 1] = other, common
     limit = get_round_price(price, "moments", min_record_count).floor_share
-    assert 0 < measure_information(records, with_cell, price, min_record_count) <= limit
+    return measure_information(records, with_cell, price, min_record_count) / limit
+
+
+ISOLATED_VALUE = {3: 0.3, 9: 0.02, 1: 0.3, 2: 0.38}
+
+
+@pytest.mark.parametrize(
+    "shares",
+    [
+        {2: 0.34, 3: 0.33, 1: 0.33},
+        {1: 0.7, 2: 0.3},
+        {1: 0.97, 2: 0.03},
+        {0: 0.95, 5: 0.05},
+        {1: 0.95, 9: 0.05},
+        {1: 0.84, -3: 0.16},
+        {1: 0.99, 2: 0.01},
+        {0: 0.7, 1: 0.1, 2: 0.1, 9: 0.1},
+        {2: 0.1, 9: 0.1, 0: 0.7, 1: 0.1},
+        ISOLATED_VALUE,
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize(("row_count", "min_record_count"), [(10_000, 10), (300_000, 10), (300_000, 50)])
+def test_continuous_variables_with_few_values_stay_within_the_floor(row_count, min_record_count, shares):
+    assert 0 < measure_moment_share(shares, row_count, min_record_count) <= 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the noisy quantiles of a small cohort show no tie"
+)
+def test_few_values_of_a_small_cohort_keep_a_higher_floor():
+    assert measure_moment_share(ISOLATED_VALUE, 10_000, 50) <= 1
 
 
 @pytest.mark.parametrize(("x_count", "y_count", "share"), [(8, 1, 0.03), (3, 3, 0.03), (20, 2, 0.4)])

@@ -153,27 +153,40 @@ def _estimate_squared_norm(marginals: Sequence[Marginal]) -> float:
 
 
 def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: float) -> FeatureMap:
-    """If the released quantiles show a tied value, scale the features to within `max_jump` of that value's.
+    """If the released quantiles show a tied value, scale the features to a jump of at most `max_jump`.
 
-    Such a variable has cells like a discrete one. Its other values are unknown, so the bound covers them all.
+    Such a variable has cells like a discrete one, and a jump leads from one value to the next. The values are
+    unknown, but two neighbours lie within two intervals between quantiles, also if noise puts one between
+    them.
     """
     if (grid := feature_map.grid) is None:
         return feature_map
-    cells = grid.encode_values(marginal.quantiles[_INNER_QUANTILES])
-    if marginal.zero_count:
-        tied_cell = grid.cell_count + 1
-    elif np.diff(cells).min() <= _MAX_TIE_CELL_COUNT:
-        tied_cell = cells[np.diff(cells).argmin()]
-    elif has_tied_median(marginal.quantiles):
-        tied_cell = cells[len(cells) // 2]
-    else:
+    cells = np.sort(replace(grid, separates_zero=False).encode_values(marginal.quantiles))
+    if not (
+        marginal.zero_count
+        or np.diff(cells[_INNER_QUANTILES]).min() <= _MAX_TIE_CELL_COUNT
+        or has_tied_median(marginal.quantiles)
+    ):
         return feature_map
+    # Noise can put the outermost quantiles anywhere, and all those of a tied value beside it.
+    inner_cells = cells[1:-1][np.diff(cells[1:-1], prepend=-grid.cell_count) > _MAX_TIE_CELL_COUNT]
+    cells = np.concatenate([[0], inner_cells, [grid.cell_count - 1]])
+    ranges = [
+        np.arange(max(low - 1, 0), min(high + 2, grid.cell_count))
+        for low, high in zip(cells, cells[2:], strict=False)
+    ]
+    if marginal.zero_count:
+        [zero_cell] = replace(grid, separates_zero=False).encode_values(np.zeros(1))
+        ranges = [np.append(codes, grid.cell_count + 1) if zero_cell in codes else codes for codes in ranges]
 
     def compute_count_unit(table: NDArray[np.int16]) -> int:
-        return int(np.square(table.astype(np.int64) - table[:, tied_cell, None]).sum(axis=0).max())
+        return max(
+            1, *(int(np.square(np.ptp(table[:, codes].astype(np.int64), axis=1)).sum()) for codes in ranges)
+        )
 
-    scale = min(max_jump * FEATURE_UNIT / math.sqrt(max(compute_count_unit(feature_map.table), 1)), 1.0)
-    scaled = scale_feature_map(feature_map, scale)
+    scaled = scale_feature_map(
+        feature_map, min(max_jump * FEATURE_UNIT / math.sqrt(compute_count_unit(feature_map.table)), 1.0)
+    )
     return replace(scaled, count_unit=compute_count_unit(scaled.table))
 
 

@@ -85,7 +85,7 @@ class Site:
         price = Price(rho, 1.0) if any(family.filters for family in families) else None
         query = build_family_query(families, "fit" if price else "families", price)
         validate_family_query(self.dictionary, query)
-        names = self.table.variable_names
+        names = self.dictionary.select_definitions(self.table.variable_names).names
         return build_design(
             self.dictionary,
             names,

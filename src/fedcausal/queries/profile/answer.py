@@ -24,8 +24,10 @@ from fedcausal.queries.features import FEATURE_UNIT
 Floats = NDArray[np.float64]
 
 BIN_COUNT = 128
-# Enough for 40 seasons. No coefficient is a sum over one bin: each covers the owner's whole range.
-FREQUENCY_COUNT = 80
+# No coefficient is a sum over one bin: each covers the owner's whole range. A period takes two frequencies.
+# The second count, which needs more noise, is for a cohort with a date that has too many seasons for the
+# first.
+FREQUENCY_COUNTS = (80, 120)
 MAX_OWNER_COUNT = 8
 # The integer that stands for 1 in the cosine basis.
 COSINE_UNIT = 1 << 14
@@ -44,10 +46,10 @@ class Profile(NamedTuple):
 
 
 @cache
-def get_cosine_basis() -> NDArray[np.int64]:
+def get_cosine_basis(frequency_count: int) -> NDArray[np.int64]:
     """Return the first rows of the orthonormal DCT-II. Rounding removes the bits that differ between CPUs."""
-    angles = np.pi / BIN_COUNT * np.outer(np.arange(FREQUENCY_COUNT), np.arange(BIN_COUNT) + 0.5)
-    scales = np.sqrt((2 - (np.arange(FREQUENCY_COUNT) == 0)) / BIN_COUNT)
+    angles = np.pi / BIN_COUNT * np.outer(np.arange(frequency_count), np.arange(BIN_COUNT) + 0.5)
+    scales = np.sqrt((2 - (np.arange(frequency_count) == 0)) / BIN_COUNT)
     return np.rint(COSINE_UNIT * scales[:, None] * np.cos(angles)).astype(np.int64)
 
 
@@ -62,7 +64,7 @@ def decode_profiles(
         arrays["owners"], arrays["ranges"], arrays["coefficients"], arrays["observed_shares"], strict=True
     ):
         sums, shares, index = np.zeros((BIN_COUNT, size)), np.zeros(size), indices[owner]
-        sums[:, indices] = get_cosine_basis().T @ coefficients.astype(np.int64) / COSINE_UNIT
+        sums[:, indices] = get_cosine_basis(len(coefficients)).T @ coefficients.astype(np.int64) / COSINE_UNIT
         shares[indices] = own_shares
         centers = lower + (upper - lower) * ((np.arange(BIN_COUNT) + 0.5) / BIN_COUNT)
         noises = arrays["noise_deviation"][0] / units

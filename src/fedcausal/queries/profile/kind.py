@@ -12,7 +12,7 @@ from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
 from fedcausal.queries.kind import Computation, SummaryKind
 from fedcausal.queries.moment.copies import count_copies
-from fedcausal.queries.profile.answer import FREQUENCY_COUNT, MAX_OWNER_COUNT
+from fedcausal.queries.profile.answer import FREQUENCY_COUNTS, MAX_OWNER_COUNT
 from fedcausal.queries.profile.release import compute_profile_answer
 
 # Keeps the int64 arithmetic of `decode_profiles` from overflowing.
@@ -46,10 +46,14 @@ class ProfileKind(SummaryKind[ProfileQuery]):
     ) -> None:
         variable_count = len(cohort.variable_names)
         owner_count = min(arrays["owners"].size, MAX_OWNER_COUNT) if "owners" in arrays else 0
+        has_more_frequencies = np.shape(arrays.get("coefficients", ()))[1:2] == FREQUENCY_COUNTS[1:]
         layout = {
             "owners": (np.int64, (owner_count,)),
             "ranges": (np.float64, (owner_count, 2)),
-            "coefficients": (np.float32, (owner_count, FREQUENCY_COUNT, variable_count)),
+            "coefficients": (
+                np.float32,
+                (owner_count, FREQUENCY_COUNTS[has_more_frequencies], variable_count),
+            ),
             "observed_shares": (np.float64, (owner_count, variable_count)),
             "units": (np.float64, (variable_count,)),
             "noise_deviation": (np.float64, (1,)),

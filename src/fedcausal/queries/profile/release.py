@@ -9,9 +9,9 @@ the noisy sums.
 
 Floor. Let J be the largest jump of a feature between levels, together with its copies, and at least the
 count's 1. Owners have no tied value, so the contrast for a bin and a level moves a record across the edge of
-a bin. That changes two adjacent sums by J with opposite signs, and the released frequencies of that vector
-have a norm under 1.06 J. The contrast for a level alone spreads J over each owner's bins, which has a norm
-under J unless a bin has over 1 / MAX_OWNER_COUNT of the records.
+a bin. That changes two adjacent sums by J with opposite signs, and the count unit is the largest norm of the
+released frequencies of such a vector, which is 1.06 J or more. The contrast for a level alone spreads J over
+each owner's bins, which has a norm under J unless a bin has over 1 / MAX_OWNER_COUNT of the records.
 
 Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
 them.
@@ -35,7 +35,7 @@ from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.queries.profile.answer import (
     BIN_COUNT,
     COSINE_UNIT,
-    FREQUENCY_COUNT,
+    FREQUENCY_COUNTS,
     MAX_OWNER_COUNT,
     Floats,
     get_cosine_basis,
@@ -45,7 +45,8 @@ from fedcausal.queries.summed_features import SummedFeatures
 Integers = NDArray[np.int64]
 
 _GATE_RHO_SHARE = 0.08
-_COUNT_UNIT_PER_JUMP = 1.06
+# Beyond this range, a season and the frequencies for its phase exceed the first of `FREQUENCY_COUNTS`.
+_MAX_SHORT_DAY_COUNT = 33 * 365
 _SUM_RHO_SHARE = 1 - _GATE_RHO_SHARE
 # The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
 _MAX_WIDTH_RATIO = 1.7
@@ -65,7 +66,9 @@ def compute_profile_answer(
     marginals, variable_count = features.marginals, len(features.marginals)
     owners = _choose_owners(marginals, features.maps, date_names)
     ranges = np.array([_choose_range(marginals[owner]) for owner in owners]).reshape(-1, 2)
-    coefficients = np.zeros((len(owners), FREQUENCY_COUNT, variable_count), np.int64)
+    is_date = np.array([marginals[owner].variable.name in date_names for owner in owners], np.bool_)
+    basis = get_cosine_basis(FREQUENCY_COUNTS[bool((np.diff(ranges[is_date]) > _MAX_SHORT_DAY_COUNT).any())])
+    coefficients = np.zeros((len(owners), len(basis), variable_count), np.int64)
     observed_shares, units = (
         np.zeros((len(owners), variable_count)),
         np.full(variable_count, 1.0 * FEATURE_UNIT),
@@ -86,11 +89,11 @@ def compute_profile_answer(
             exact_sums,
             l2_sensitivity=math.sqrt(len(owners) * squared_bound) * (1 + 1e-9),
             rho_share=_SUM_RHO_SHARE,
-            count_unit=_COUNT_UNIT_PER_JUMP * jump,
+            count_unit=jump * math.sqrt(np.square(np.diff(basis)).sum(axis=0).max()) / COSINE_UNIT,
         )
         is_released = apply_group_gate("pair", pair_counts.ravel(), mechanism, _GATE_RHO_SHARE)
         is_released = is_released.reshape(pair_counts.shape)
-        coefficients[:, :, used] = get_cosine_basis() @ noisy_sums // COSINE_UNIT * is_released[:, None]
+        coefficients[:, :, used] = basis @ noisy_sums // COSINE_UNIT * is_released[:, None]
         observed_shares[:, used] = shares * is_released
         observed_shares[range(len(owners)), owners] = 0
         units[used] *= scales * [item.deviation for item in maps]
