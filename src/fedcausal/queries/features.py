@@ -168,9 +168,15 @@ def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: 
         or has_tied_median(marginal.quantiles)
     ):
         return feature_map
-    # Noise can put the outermost quantiles anywhere, and all those of a tied value beside it.
-    inner_cells = cells[1:-1][np.diff(cells[1:-1], prepend=-grid.cell_count) > _MAX_TIE_CELL_COUNT]
-    cells = np.concatenate([[0], inner_cells, [grid.cell_count - 1]])
+    # Few records lie beyond the outermost quantiles, and the polynomials would have their largest jumps
+    # there.
+    table = feature_map.table.copy()
+    table[1:, : grid.cell_count] = table[1:, np.arange(grid.cell_count).clip(cells[0], cells[-1])]
+    feature_map = replace(feature_map, table=table)
+    if cells[-2] - cells[1] <= _MAX_TIE_CELL_COUNT and not marginal.zero_count:
+        # The grid's scale is then arbitrarily small, so the tied value can be in any cell.
+        cells = cells[:3]
+    cells[[0, -1]] = 0, grid.cell_count - 1
     ranges = [
         np.arange(max(low - 1, 0), min(high + 2, grid.cell_count))
         for low, high in zip(cells, cells[2:], strict=False)
