@@ -66,9 +66,9 @@ The service commits it each day and after each decision, between its own charges
 
 ### The coordinator
 
-`decide_step` returns one of four steps: request answers, derive the next round of the plan, use a roster, or pause. No input comes from a search.
+`decide_step` returns what each site owes, and the roster of those that owe nothing. No input comes from a search. [The pinned plan](pinned-plan.md) has the details.
 
-- A cohort is *unplanned* until it is a source of the plan or is charged for families. A new plan is derived when the unplanned sites are a quorum.
+- A cohort is *unplanned* until it is a source of the plan or is charged for families. A new plan is derived when the unplanned sites are the default quorum.
   Otherwise they answer the committed plan, which is extended first if they bring a new variable.
 - Stewards refresh on different days. So in an epoch's first 14 days, while the sites that are due could still form a quorum, the stored answers of
   the previous exports serve. That ends as soon as the last due site has refreshed.
