@@ -135,7 +135,7 @@ def summarize_orders(
     for derived in [variable for variable in order if variable in summary.inputs]:
         # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
         order.remove(derived)
-        order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]))), derived)
+        order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]).tolist())), derived)
     joint_causes = [
         item for item in list_joint_causes(summary, pilot) if len(item.effects) >= _MIN_FACTOR_SIZE
     ]

@@ -24,10 +24,8 @@ def remove_refuted_rivals(
     x, y, parents, _ = edge.key
     refuted = set()
     # Several inputs together, or the curves of one, explain more than each one's correlation shows.
-    blocks = [
-        inputs | {item} for item, inputs in summary.inputs.items() if x in (item, summary.main_inputs[item])
-    ]
-    for rival in sorted(given.difference(parents, *blocks)):
+    inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
+    for rival in sorted(given - parents - inputs):
         test = tests.get((rival, y))
         if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
             correlations = compute_correlations(summary, x, rival, parents)
@@ -37,4 +35,7 @@ def remove_refuted_rivals(
             remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * np.sqrt(1 - similarity**2)
             if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
+    for derived in sorted(given - refuted - parents):
+        if summary.main_inputs.get(derived) == x:
+            refuted -= summary.inputs[derived]
     return summary.add_selectors(given - refuted) - {x, y}
