@@ -189,6 +189,7 @@ def check_derived_effects(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 and not summary.is_binary(derived)
                 and y not in summary.inputs
                 and not evidence.knowledge.must_precede[main_input, y]
+                and not evidence.is_input_excluded(derived, main_input, y)
                 and evidence.orders.is_parent[positions[:, y] < positions[:, main_input], main_input, y].any()
             ):
                 for x in (derived, main_input):

@@ -176,29 +176,27 @@ class Evidence:
         given = remove_refuted_rivals(self.summary, self.tests, first, key.given)
         return None if given == first.key.given else key._replace(given=given)
 
-    def _are_inputs_excluded(self, challenge: Test) -> bool:
-        """Return whether `challenge` replaces a derived `x` by inputs that have no effect given `x`.
+    def is_input_excluded(self, derived: int, variable: int, y: int) -> bool:
+        """Return whether the input `variable` keeps almost none of the effect of `derived` on `y`.
 
-        Those inputs would need effects in just the proportions of the derivation, or a step at just its
-        threshold. The bounds of their own tests give about the probability of that coincidence.
+        To replace `derived`, its inputs would need effects in just the proportions of the derivation, or a
+        step at just its threshold. The bound of their tests is about the probability of that coincidence.
         """
-        (x, y, given, _), edge = challenge.key, self.tests[challenge.key.pair]
-        inputs, is_flag = self.summary.inputs.get(x, frozenset()) - edge.key.given, self.summary.is_binary(x)
-        if (
-            not self.summary.is_fixed(x, given)
-            or given - inputs - edge.key.given
-            or len(inputs) < 2 - is_flag
-        ):
-            return False
-        limit = abs(edge.effect) * (
-            parameters.MAX_FLAG_INPUT_SHARE if is_flag else parameters.MAX_INPUT_SHARE
-        )
-        tests = [self.tests[self.sort_pair(item, y)] for item in sorted(inputs)]
-        return all(
-            test.verdict == Verdict.INDEPENDENT
-            and x in test.key.given
-            and test.upper - test.lack_of_fit < limit
-            for test in tests
+        test, is_flag = self.tests[self.sort_pair(variable, y)], self.summary.is_binary(derived)
+        share = parameters.MAX_FLAG_INPUT_SHARE if is_flag else parameters.MAX_INPUT_SHARE
+        is_small = test.upper - test.lack_of_fit < share * abs(self.tests[derived, y].effect)
+        return is_small and test.verdict == Verdict.INDEPENDENT and derived in test.key.given
+
+    def _are_inputs_excluded(self, challenge: Test) -> bool:
+        """Return whether `challenge` only replaces a derived `x` by excluded inputs."""
+        x, y, given, _ = challenge.key
+        added = given - self.tests[x, y].key.given
+        return (
+            self.summary.is_fixed(x, given)
+            and added <= self.summary.inputs[x]
+            # Given the other inputs, one input and a continuous `x` are the same variable.
+            and len(added) > (not self.summary.is_binary(x))
+            and all(self.is_input_excluded(x, item, y) for item in added)
         )
 
 

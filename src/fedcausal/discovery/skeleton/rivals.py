@@ -27,6 +27,13 @@ def remove_refuted_rivals(
     inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
     for rival in sorted(given - parents - inputs):
         test = tests.get((rival, y))
+        # A derived variable's test can owe its verdict to the lack of fit in the curves of its input.
+        if (
+            test
+            and summary.main_inputs.get(rival) == x
+            and abs(test.effect) > parameters.CANDIDATE_Z * test.error
+        ):
+            continue
         if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
             correlations = compute_correlations(summary, x, rival, parents)
             similarity = min(

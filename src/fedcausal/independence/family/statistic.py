@@ -299,7 +299,9 @@ class FamilyFit:
         slope, concentration = multiply(shares, scores / smoothed), multiply(shares, shares)
         differences = (scores - slope * information) / smoothed
         differences -= multiply(shares, differences)
-        excess = max(multiply(precisions, differences**2) - (len(sites) - 1), 0)
+        # With few sites, chance alone often doubles Cochran's Q, so one deviation of it is allowed.
+        freedom = len(sites) - 1
+        excess = max(multiply(precisions, differences**2) - freedom - math.sqrt(2 * freedom), 0)
         between_variance = excess / (precisions.sum() * max(1 - concentration, 0.1))
         factor = float(np.sqrt(variance * scale / (1 + variance * scale * slope**2)))
         return Estimate(
