@@ -18,18 +18,11 @@ from fedcausal.protocol.encoding import decode_arrays, encode_canonical
 from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import Query
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, NoisePlan, Roster, RosterSite
-from fedcausal.protocol.rowlevel_queries import RowLevelQuery
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, NoisePlan, RosterSite
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.reference import PooledSites, run_reference
 
-ANSWER_CODE_PATTERNS = (
-    "answers/**/*.py",
-    "site/queries/**/*.py",
-    "privacy/*mechanism*.py",
-    "privacy/discrete_gaussian.py",
-    "protocol/*queries.py",
-)
+ANSWER_CODE_PATTERNS = ("queries/**/*.py", "privacy/*.py", "protocol/*queries.py")
 
 
 class TimedSearch(NamedTuple):
@@ -56,13 +49,11 @@ def search_tables(dictionary, tables, seed, thread_count, cache_directory=None):
     return TimedSearch(graph, sites.answer_seconds, time.perf_counter() - start_time - sites.answer_seconds)
 
 
-def hash_answer_code(is_row_level):
-    """Without `is_row_level`, omit the code that only row-level answers use."""
+def hash_answer_code():
     package = Path(fedcausal.__file__).parent
     digest = hashlib.sha256(encode_canonical([ANSWER_CODE_VERSION, NoisePlan()]))
     for path in sorted(path for pattern in ANSWER_CODE_PATTERNS for path in package.glob(pattern)):
-        if is_row_level or "rowlevel" not in str(path.relative_to(package)):
-            digest.update(path.read_bytes())
+        digest.update(path.read_bytes())
     return digest.hexdigest()[:12]
 
 
@@ -76,19 +67,18 @@ def hash_study(dictionary, tables, seed):
     return digest.hexdigest()[:12]
 
 
-class CachedSites:
-    """Gives the same roster and answers as `PooledSites`. Several processes may share a directory."""
+class CachedSites(PooledSites):
+    """Gives the same roster and answers as `PooledSites`. Several processes may share a directory.
+
+    The plan is derived each time, so a change of the method needs the rows for its new families.
+    """
 
     def __init__(self, dictionary, tables, seed, thread_count, cache_directory):
-        self.dictionary, self.thread_count, self.answer_seconds = dictionary, thread_count, 0.0
-        self._tables, self._seed = tables, seed
-        self._directory = (
-            cache_directory / f"{hash_study(dictionary, tables, seed)}-{hash_answer_code(False)}"
-        )
-        self._row_level_directory = self._directory / hash_answer_code(True)
-        self._row_level_directory.mkdir(parents=True, exist_ok=True)
-        self._bodies = {}
-        for path in (*self._directory.glob("*.answers"), *self._row_level_directory.glob("*.answers")):
+        super().__init__(dictionary, {}, seed, thread_count=thread_count)
+        self._tables, self._bodies, self.answer_seconds = tables, {}, 0.0
+        self._directory = cache_directory / f"{hash_study(dictionary, tables, seed)}-{hash_answer_code()}"
+        self._directory.mkdir(parents=True, exist_ok=True)
+        for path in self._directory.glob("*.answers"):
             entries = msgspec.msgpack.decode(path.read_bytes(), type=list[tuple[str, Query, bytes]])
             self._bodies.update(((site, query), body) for site, query, body in entries)
 
@@ -99,15 +89,14 @@ class CachedSites:
             sites.bodies[site][query] = body
         return sites
 
-    def build_roster(self):
+    def list_sites(self):
         start_time, path = time.perf_counter(), self._directory / "roster"
         if not path.exists():
-            roster, excluded_sites = self._pooled_sites.build_roster()
-            write_atomically(path, msgspec.msgpack.encode((roster.sites, excluded_sites)))
-        stored_type = tuple[tuple[RosterSite, ...], list[ExcludedSite]]
+            write_atomically(path, msgspec.msgpack.encode(self._pooled_sites.list_sites()))
+        stored_type = tuple[list[RosterSite], list[ExcludedSite]]
         sites, excluded_sites = msgspec.msgpack.decode(path.read_bytes(), type=stored_type)
         self.answer_seconds += time.perf_counter() - start_time
-        return Roster(self.dictionary, sites), excluded_sites
+        return sites, excluded_sites
 
     def get_answers(self, keys: list[AnswerKey]):
         start_time = time.perf_counter()
@@ -126,9 +115,5 @@ class CachedSites:
             if (site, query) not in self._bodies
         ]
         self._bodies.update(((site, query), body) for site, query, body in entries)
-        for is_row_level, directory in ((False, self._directory), (True, self._row_level_directory)):
-            if selected := [
-                entry for entry in entries if isinstance(entry[1], RowLevelQuery) == is_row_level
-            ]:
-                content = msgspec.msgpack.encode(selected)
-                write_atomically(directory / f"{hashlib.sha256(content).hexdigest()[:16]}.answers", content)
+        content = msgspec.msgpack.encode(entries)
+        write_atomically(self._directory / f"{hashlib.sha256(content).hexdigest()[:16]}.answers", content)

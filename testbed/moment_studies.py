@@ -19,6 +19,7 @@ from fedcausal.protocol.test_keys import build_batch
 from fedcausal.queries.executor import compute_answers
 from fedcausal.queries.registry import check_answer, get_query_price
 from fedcausal.simulation.exact_mechanism import ExactMechanism
+from fedcausal.simulation.reference import PooledSites, run_reference
 
 QUERIES = (CountQuery(), MarginalQuery(), MomentQuery(), ProfileQuery())
 
@@ -72,7 +73,7 @@ class Study:
     """`sites` holds each cohort's columns. `site_indices` groups the cohorts; by default each is a site."""
 
     def __init__(self, sites, declared=(), noise_seed=0, site_indices=None, thread_count=1, subgroups=()):
-        self.dictionary = infer_dictionary(sites, declared, subgroups)
+        self.dictionary, self._noise_seed = infer_dictionary(sites, declared, subgroups), noise_seed
         self.tables = [build_table(columns, self.dictionary) for columns in sites]
         self.answers, self.requested_keys, cohorts = [], [], {}
         for index, table in enumerate(self.tables):
@@ -97,9 +98,19 @@ class Study:
     def create_verdict_rule(self, **thresholds):
         return VerdictRule(len(self.dictionary.names), self.engine.compute_records, Thresholds(**thresholds))
 
-    def search_graph(self):
+    def search_graph(self, **settings):
         """Run the default pipeline. The roster has no plan, so every test is a moment test."""
-        return run_analysis(self.roster, (), SearchSettings(), self, DecidedTests(), thread_count=1)
+        return run_analysis(self.roster, (), SearchSettings(**settings), self, DecidedTests(), thread_count=1)
+
+    def run_planned_search(self):
+        """Return the `ReferenceResult` of the same tables with a plan. It has other noise."""
+        tables = {f"site_{index:03d}": table for index, table in enumerate(self.tables)}
+        return run_reference(PooledSites(self.dictionary, tables, self._noise_seed, thread_count=1))
+
+    def summarize_planned_test(self, x, y, *given):
+        """Return what `fedcausal test` gives: the family test if the plan has one."""
+        key = TestKey(x, y, given, method="family")
+        return self.run_planned_search().inspector.decide_tests([key], Thresholds())[0].summary
 
     def compute_record(self, x, y, *given):
         return self.engine.compute_records(build_batch([TestKey(x, y, given)], self.dictionary))[0]

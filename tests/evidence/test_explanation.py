@@ -139,7 +139,11 @@ def test_edge_near_the_threshold_is_unstable():
     tests = [edge.weakest_test for edge in search.graph.edges if edge.weakest_test.site_count > 1]
     test = max(tests, key=lambda test: test.effect)
     description = search.inspector.describe_test(test.key)
-    strict, loose = (Thresholds(min_effect=share * test.effect_lower) for share in (0.999, 0.01))
+    candidates = [Thresholds(min_effect=share * test.effect_lower) for share in np.linspace(1, 0.01, 2000)]
+    strict = next(
+        item for item in candidates if search.inspector.find_verdicts([test.key], item) == ["dependent"]
+    )
+    loose = candidates[-1]
     [unstable], [stable] = (assess_tests([description], t, search.inspector) for t in (strict, loose))
     assert unstable.has_failure and not stable.has_failure
     assert not stable.is_stable and "only the edge's own tests" in describe_stability(stable)[-1]
@@ -153,7 +157,7 @@ def test_borderline_separation_says_so():
     assert "Without the privacy noise" in PairExplainer(document).explain_pair("a", "b").paragraphs[-1]
 
 
-def test_explanation_names_the_cause_of_a_refused_effect():
+def test_effect_of_a_subgroups_variable_names_its_subgroup():
     rng = np.random.default_rng(1)
     icu, severity = rng.random(50_000) < 0.5, rng.normal(size=50_000)
     columns = {

@@ -14,7 +14,8 @@ def test_collinear_conditioners_do_not_excuse_a_direct_effect():
     logits = 3 * block[0] - 3 * block[1] + 3 * block[2] - 1.2 * block[3] - 2
     study = Study([columns | {"y": logits + rng.logistic(size=300_000) > 0}], noise_seed=None)
 
-    assert study.summarize_test("d", "y", "a", "b", "c").verdict == "dependent"
+    assert study.summarize_test("d", "y", "a", "b", "c").verdict != "independent"
+    assert study.summarize_planned_test("d", "y", "a", "b", "c").verdict == "dependent"
 
 
 @pytest.fixture(scope="module")

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedcausal.protocol.settings import Knowledge
 from testbed.moment_studies import Study
 
 
@@ -13,8 +14,10 @@ def sample_chain(rng, slope, artefact_size=0.0):
     return {"m": m, "x": x + artefact_size * error, "y": slope * m + y_noise + artefact_size * error}
 
 
-def find_separation(study):
-    return next((item for item in study.search_graph().separated if (item.x, item.y) == ("x", "y")), None)
+def find_separation(study, **settings):
+    return next(
+        (item for item in study.search_graph(**settings).separated if (item.x, item.y) == ("x", "y")), None
+    )
 
 
 def test_path_that_is_strong_at_one_site_is_not_site_specific():
@@ -64,12 +67,15 @@ def test_only_a_weak_edge_is_borderline_and_only_under_noise(noise_seed):
 def test_separation_has_the_bound_of_its_test():
     study = Study([sample_chain(np.random.default_rng(6), 0.5)])
     expected = study.summarize_test("x", "y", "m").effect_upper
-    assert find_separation(study).effect_upper == pytest.approx(expected, rel=1e-5)
+    # With these tiers, m cannot be a common effect that cancels an edge.
+    knowledge = Knowledge(tiers=(("x", "m"), ("y",)))
+    # The bound is relative to the deviation that m leaves in y.
+    assert find_separation(study, knowledge=knowledge).effect_upper == pytest.approx(
+        1.25**0.5 * expected, rel=0.01
+    )
+    assert find_separation(study).effect_upper >= 0.99999 * expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="replicates add noise to a test that is 2 errors from 0"
-)
 def test_separation_by_a_parent_is_not_borderline():
     separation = find_separation(Study([sample_chain(np.random.default_rng(5), 0.5)]))
     assert separation and not separation.borderline

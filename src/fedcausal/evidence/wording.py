@@ -170,8 +170,8 @@ def describe_separation(separation: Separation) -> list[str]:
     if separation.effect_upper >= 1:
         bound = "not credibly above the minimum effect"
     finding = (
-        f"{condition}, their association is {bound}, so the graph has no edge between them. "
-        "A weaker relation is not ruled out."
+        f"{condition}, they show no association, so the graph has no edge between them. "
+        f"A direct relation is {bound}. A weaker one is not ruled out."
     )
     flags = [flag for flag in ("borderline", "site_specific") if getattr(separation, flag)]
     return [finding, *describe_flags(flags)]

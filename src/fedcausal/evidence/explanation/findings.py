@@ -92,7 +92,7 @@ class Evidence:
     def explain_tests(self, finding: Finding, holding_sites: Collection[str]) -> tuple[ExplainedTest, ...]:
         """Return the deciding tests and, for comparison, the pair's unadjusted test."""
         titles = list_deciding_tests(finding)
-        for key in list(titles)[:1]:
+        for key in (key for key in list(titles)[:1] if key.given or key.restriction):
             titles.setdefault(TestKey(key.x, key.y), "Before adjustment")
         return tuple(
             self._explain_test(finding, title, key, holding_sites)

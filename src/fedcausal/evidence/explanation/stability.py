@@ -18,6 +18,7 @@ from fedcausal.graph.phrases import join_names
 from fedcausal.independence.parameters import NOTABLE_Z
 from fedcausal.protocol.graph_document import Edge, GraphDocument, TestKey, VerdictName
 from fedcausal.protocol.settings import Thresholds
+from fedcausal.protocol.tester import Verdict
 
 if TYPE_CHECKING:
     from fedcausal.independence.description import TestDescription
@@ -162,9 +163,10 @@ def assess_tests(
     for description, outcomes, (own, *stricter) in zip(
         descriptions, omissions, zip(*columns, strict=True), strict=True
     ):
-        # A dependent test within this margin of the threshold leaves its edge unresolved.
+        # A dependent test within this margin of the threshold can leave its edge unresolved.
         margins = np.maximum(NOTABLE_Z * outcomes.noise_error, outcomes.error)
         is_lost = outcomes.effect_lower <= thresholds.min_effect + margins
+        is_lost |= outcomes.verdict != Verdict.DEPENDENT
         is_dependent, sites = own.verdict == "dependent", description.sites
         entries.append(
             EdgeStability(

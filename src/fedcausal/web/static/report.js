@@ -29,7 +29,7 @@ function summarizePair({ view, separations }, x, y) {
   // A concealed bound is 1.
   const finding =
     upperBound < 1
-      ? `their association is at most ${upperBound.toFixed(3)} on the scale of a partial correlation`
+      ? `they show no association. A direct relation is at most ${upperBound.toFixed(3)} on the scale of a partial correlation`
       : "a test found them independent; its statistics are withheld";
   const paragraphs = [
     `${condition}, ${finding}.`,
