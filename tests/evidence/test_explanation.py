@@ -175,7 +175,4 @@ def test_effect_of_a_subgroups_variable_names_its_subgroup():
     inspector = Inspector(sites.build_roster()[0], sites, DecidedTests(), thread_count=1)
     graph = build_graph(inspector, (), SearchSettings())
     explanation = PairExplainer(graph, inspector).explain_pair("severity", "days")
-    assert not explanation.effects
-    assert explanation.notices[-1].startswith(
-        "There is no unadjusted estimate: days exists only where icu is 1"
-    )
+    assert explanation.effects and all("where icu is 1" in effect.title for effect in explanation.effects)
