@@ -77,7 +77,7 @@ def generate_study(case: Case) -> tuple[Consortium, list[PatternTotals]]:
     noise_plan = NoisePlan(rho * len(variables) / 120, floor_share=5 * rho)
     tables = {f"site_{index:02}": MemoryTable(columns) for index, (columns, _) in enumerate(pairs)}
     sites = PooledSites(dictionary, tables, case.seed, noise_plan, thread_count=1)
-    return Consortium(sites.build_roster()[0], sites), [totals for _, totals in pairs]
+    return Consortium(sites.build_summary_roster(), sites), [totals for _, totals in pairs]
 
 
 def _generate_site(case: Case, site_index: int) -> tuple[dict[str, np.ndarray], PatternTotals]:

@@ -19,7 +19,6 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 # One Newton step errs by half the difference that the exposure makes to the mean squared change of the
 # predictor. This is the share of that mean which the allowance takes for the difference.
 _CURVATURE_SHARE = 0.5
-_SHARED_ERROR_SHARE = 0.7
 # The prior deviation of what one term adds to the predictor in the last step.
 _TYPICAL_STEP = 0.05
 # A larger change of the predictor leaves an error that this allowance may not cover.
@@ -167,22 +166,23 @@ def list_estimates(
     `removed_square` is the mean square of a part of the predictor that the equations no longer have.
     """
     sizes, steps = np.array([contrast.size for contrast in estimand.contrasts]), solution.steps
-    true_step, _ = estimate_true_step(solution)
+    true_step, between_variances = estimate_true_step(solution)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
     estimates = []
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
         weights = build_contrast_weights(item.cohort, len(true_step))
-        # The error of the information multiplies the step. The cohorts share much of it.
-        error_variances = (
-            (weights @ steps.inverses[row]) ** 2 @ steps.information_variances[row] @ true_step**2
-        )
-        biases = _SHARED_ERROR_SHARE * NORMAL_QUANTILE * np.sqrt(error_variances)
+        # The error of the information multiplies the step.
+        sensitivities = weights @ steps.inverses[row]
+        shared_errors = steps.shared_variances[row] @ true_step**2
+        own_errors = steps.information_variances[row] @ (true_step**2 + between_variances) - shared_errors
+        biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
         if is_ratio(estimand.measure):
             biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
         covariances, predicted = (
             weights @ matrices[row] @ weights.T
             for matrices in (steps.covariances, steps.predicted_covariances)
         )
+        covariances += sensitivities * own_errors @ sensitivities.T
         is_usable = np.asarray(weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1))
         values = weights @ (equations.start + steps.steps[row])
         estimates.append(

@@ -26,6 +26,8 @@ CHEAP_ROUND_SHARE = 0.06
 MAX_CHEAP_ROUND_COUNT = 6
 # After a step of this size, in the predictor's units, the error is small enough for the last round.
 _MAX_FINAL_STEP = 0.25
+# The limit is lower if the main effects' squared steps exceed their variances by this ratio.
+_MAX_SIGNIFICANT_STEP, _MAX_NOISE_RATIO = 0.08, 3.0
 # In residual deviations. A linear step is exact but for the noise on the information, which multiplies it.
 _MAX_FINAL_LINEAR_STEP = 1.0
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
@@ -129,7 +131,9 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
             step[1 + plan.main_term_count :] = 0
         size = max(solution.measure_step(step), _measure_largest_change(plan, step) / 2)
         step /= max(1.0, size / _MAX_STEP, _measure_largest_change(plan, step) / (1.5 * _MAX_STEP))
-        is_converged = size < _MAX_FINAL_STEP and not is_partial
+        is_significant = np.mean(pooled.means[is_main] ** 2 / pooled.variances[is_main]) > _MAX_NOISE_RATIO
+        limit = _MAX_SIGNIFICANT_STEP if is_significant else _MAX_FINAL_STEP
+        is_converged = size < limit and not is_partial
     starts += step
     is_last = bool(is_converged) or len(rounds) == MAX_CHEAP_ROUND_COUNT
     if is_last:

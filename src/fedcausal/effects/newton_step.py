@@ -1,4 +1,10 @@
-"""One Newton step in each cohort, over all coefficients, from its noisy scores and information."""
+"""One Newton step in each cohort, over all coefficients, from its noisy scores and information.
+
+The inverse of a noisy matrix amplifies the noise. So each entry of a cohort's standardized information is
+shrunk toward the other cohorts' mean, and that mean toward the identity matrix. Most entries are near their
+prior mean and a few are far from it, so each prior is a mixture of a narrow and a wide normal distribution.
+Without noise nothing is shrunk.
+"""
 
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -8,12 +14,23 @@ from numpy.typing import NDArray
 
 from fedcausal.effects.meta_analysis import Array
 
-# The prior deviation of a cohort's standardized information entry from the consortium's mean.
-_COHORT_DEVIATION = 0.1
-# The least prior deviations of that mean from the identity matrix, which the marginals predict: in the rows
-# of the intercept and the exposure and on the diagonal, and elsewhere.
-_LEADING_DEVIATION, _OTHER_DEVIATION = 0.25, 0.1
 _MIN_EIGENVALUE = 1e-6
+
+
+class _Prior(NamedTuple):
+    # The narrow deviation: on the diagonal and in the rows of the intercept and the exposure, and elsewhere.
+    leading_deviation: float
+    other_deviation: float
+    wide_deviation: float
+    wide_probability: float
+
+
+# Of the consortium's mean about the identity matrix, and of a cohort about that mean.
+_CONSORTIUM_PRIOR = _Prior(0.1, 0.025, 0.35, 0.15)
+_COHORT_PRIOR = _Prior(0.05, 0.015, 0.2, 0.05)
+# The deviation of a standardized diagonal entry about its cohort's mean, and of that mean about 1.
+_DIAGONAL_DEVIATION, _LEVEL_DEVIATION = 0.2, 0.4
+_MIN_LEVEL = 0.02
 
 
 class ScoreEquations(NamedTuple):
@@ -43,58 +60,64 @@ class Steps(NamedTuple):
     predicted_covariances: Array
     # The information for each unit of the intercept's. Its quadratic form is a mean squared predictor.
     mean_products: Array
-    # The inverse information, and the variance of each entry of the information about its true value.
     inverses: Array
+    # The variance of each entry of the information about its true value: in all, and the part that comes
+    # from the consortium's mean, which the cohorts share.
     information_variances: Array
+    shared_variances: Array
 
 
 def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
-    """Solve each cohort's equations. All of them must have the same terms.
-
-    The inverse of a noisy matrix is biased. So a cohort's information is shrunk toward the other cohorts'
-    mean, entry by entry: not at all without noise, and fully if the noise is far above the prior deviation.
-    """
+    """Solve each cohort's equations. All of them must have the same terms."""
     _, scores, score_variances, information, variances, scales, dispersions = map(
         np.array, zip(*equations, strict=True)
     )
     is_free = (scales > 0) & np.isfinite(score_variances)
     is_used = is_free[:, :, None] & is_free[:, None, :]
-    scales = np.where(is_free, scales, 1.0)
-    units, identity = scales[:, :, None] * scales[:, None, :], np.eye(scales.shape[1])
-    observed, variances = information / units, np.where(is_used, variances / units**2, np.inf)
+    scales, identity = np.where(is_free, scales, 1.0), np.eye(scales.shape[1])
+    variances, predicted_units = np.where(is_used, variances, np.inf), scales[:, :, None] * scales[:, None, :]
+    levels, predicted_levels = _estimate_levels(information / predicted_units, variances / predicted_units**2)
+    units = predicted_units * np.array([levels, predicted_levels])[:, :, None, None]
+    observed, variances = information / units[0], variances / units[0] ** 2
 
-    weights = 1 / (variances + _COHORT_DEVIATION**2)
+    weights = 1 / (variances + _list_narrow_variances(_COHORT_PRIOR, len(identity)))
     totals = np.maximum(_sum_other_cohorts(weights), 1e-12)
     means = _sum_other_cohorts(weights * observed) / totals
-    predicted, prior_variances = _shrink_entries(
-        means, 1 / totals, identity, _estimate_prior(means, 1 / totals)
-    )
-    shrunk, remaining = _shrink_entries(
-        observed, variances, predicted, prior_variances + _COHORT_DEVIATION**2
-    )
+    predicted, errors, _ = _shrink_entries(means, 1 / totals, identity, 0.0, _CONSORTIUM_PRIOR)
+    if len(equations) > 1:
+        shrunk, remaining, shares = _shrink_entries(observed, variances, predicted, errors, _COHORT_PRIOR)
+    else:
+        shrunk, remaining, shares = _shrink_entries(observed, variances, identity, 0.0, _CONSORTIUM_PRIOR)
     matrices = _raise_eigenvalues(
-        np.where(is_used, [shrunk, predicted], identity), np.array([remaining, prior_variances]) * is_used
+        np.where(is_used, [shrunk, predicted], identity), np.array([remaining, errors]) * is_used
     )
 
     inverses = np.linalg.inv(matrices) / units * is_used
-    steps = np.einsum("cij,cj->ci", inverses[0], scores)
     noise_variances = np.where(is_free, score_variances, 0.0)[:, None, :]
     covariances = dispersions[:, None, None] * inverses + inverses * noise_variances @ inverses
-    shrunk_information = matrices[0] * units * is_used
-    mean_products = shrunk_information / shrunk_information[:, :1, :1]
-    errors = remaining * is_used * units**2
-    return Steps(is_free, steps, covariances[0], covariances[1], mean_products, inverses[0], errors)
+    shrunk_information = matrices[0] * units[0] * is_used
+    return Steps(
+        is_free=is_free,
+        steps=np.einsum("cij,cj->ci", inverses[0], scores),
+        covariances=covariances[0],
+        predicted_covariances=covariances[1],
+        mean_products=shrunk_information / shrunk_information[:, :1, :1],
+        inverses=inverses[0],
+        information_variances=remaining * is_used * units[0] ** 2,
+        shared_variances=np.minimum((1 - shares) ** 2 * errors, remaining) * is_used * units[0] ** 2,
+    )
 
 
-def _estimate_prior(means: Array, variances: Array) -> Array:
-    """Return the prior variance of each entry's difference from the identity matrix.
+def _estimate_levels(observed: Array, variances: Array) -> tuple[Array, Array]:
+    """Return the factor by which each cohort's information exceeds the marginals' prediction.
 
-    An entry whose difference far exceeds its noise keeps that difference.
+    Incomplete records and clipping weights lower it. The second result is the other cohorts' mean.
     """
-    identity = np.eye(means.shape[1])
-    is_leading = (identity > 0) | (np.minimum(*np.indices(identity.shape)) < 2)
-    least = np.where(is_leading, _LEADING_DEVIATION, _OTHER_DEVIATION) ** 2
-    return np.maximum(least, (means - identity) ** 2 - 3 * variances)
+    weights = 1 / (np.einsum("cii->ci", variances) + _DIAGONAL_DEVIATION**2)
+    totals, sums = weights.sum(axis=1), (weights * np.einsum("cii->ci", observed)).sum(axis=1)
+    levels = ((sums + 1 / _LEVEL_DEVIATION**2) / (totals + 1 / _LEVEL_DEVIATION**2)).clip(_MIN_LEVEL)
+    others = (_sum_other_cohorts(totals * levels) + 1e-9) / (_sum_other_cohorts(totals) + 1e-9)
+    return levels, others
 
 
 def _sum_other_cohorts(values: Array) -> Array:
@@ -102,12 +125,33 @@ def _sum_other_cohorts(values: Array) -> Array:
     return np.tensordot(1 - np.eye(len(values)), values, 1)
 
 
+def _list_narrow_variances(prior: _Prior, size: int) -> Array:
+    rows, columns = np.indices((size, size))
+    is_leading = (rows == columns) | (np.minimum(rows, columns) < 2)
+    return np.where(is_leading, prior.leading_deviation, prior.other_deviation) ** 2
+
+
 def _shrink_entries(
-    observed: Array, noise_variances: Array, prior: Array, prior_variances: Array | float
-) -> tuple[Array, Array]:
-    """Return the posterior means and variances."""
-    shares = prior_variances / (prior_variances + noise_variances)
-    return prior + shares * (observed - prior), (1 - shares) * prior_variances
+    observed: Array, noise_variances: Array, means: Array, mean_variances: Array | float, prior: _Prior
+) -> tuple[Array, Array, Array]:
+    """Return the posterior means and variances, and the weights of `observed` in the means.
+
+    `mean_variances` are those of `means` themselves.
+    """
+    differences, noise_variances = observed - means, np.minimum(noise_variances, 1e12)
+    narrow = _list_narrow_variances(prior, observed.shape[-1]) + mean_variances + 0 * observed
+    # The wide part has heavy tails, so that no precise entry is shrunk.
+    wide = narrow + np.maximum(prior.wide_deviation**2, differences**2 - 4 * noise_variances)
+    totals = np.array([narrow, wide]) + noise_variances
+    log_densities = -(differences**2 / totals + np.log(totals)) / 2
+    log_odds = (
+        log_densities[1] - log_densities[0] + np.log(prior.wide_probability / (1 - prior.wide_probability))
+    )
+    probability = (1 + np.tanh(log_odds / 2)) / 2
+    probabilities, shares = np.array([1 - probability, probability]), np.array([narrow, wide]) / totals
+    share = (probabilities * shares).sum(axis=0)
+    spread = (probabilities * (shares - share) ** 2).sum(axis=0) * differences**2
+    return means + share * differences, share * noise_variances + spread, share
 
 
 def _raise_eigenvalues(matrices: Array, variances: Array) -> Array:

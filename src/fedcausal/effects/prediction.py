@@ -26,8 +26,9 @@ from fedcausal.queries.group_gate import predict_gate_rho
 
 # The last round has about this part of the price.
 _LAST_ROUND_SHARE = 1 - 3 * CHEAP_ROUND_SHARE
-# Of the noise's variance. The exposure correlates with the covariates, and coefficients raise the noise.
-_NOISE_INFLATION = 1.7
+# Of the noise's variance: in any fit, and for each term. The noise on the other scores reaches the exposure
+# through its correlations, and clipping weights lower the information.
+_NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.3, 0.035
 # Information is the count of events for a rare outcome, and of records for a linear model. A fit gets one
 # curve or product for this much of it in all cohorts.
 _INFORMATION_PER_TERM = 200
@@ -142,11 +143,15 @@ def _predict_cohort(
     score_variances = np.zeros(family.size)
     score_variances[[term.index for term in site_model.terms]] = 1 / design.allocation.precisions.scores
     dispersion = 1.0 if is_ratio(model.estimand.measure) else site_model.response.deviation**2
+    inflation = _NOISE_INFLATION + _TERM_NOISE_INFLATION * len(family.terms)
+    if family.link == "log":
+        # The link weights a record down as its fitted value approaches the largest one.
+        inflation *= 1 + (math.exp(site_model.terms[0].coefficient) / site_model.max_variance) ** 2
     variances = np.full((2, len(contrasts)), np.inf)
     for column, entries in enumerate(contrasts):
         if entries:
             variances[:, column] = sum(
-                np.array([dispersion, _NOISE_INFLATION * score_variances[index] / scales[index] ** 2])
+                np.array([dispersion, inflation * score_variances[index] / scales[index] ** 2])
                 * (weight / scales[index]) ** 2
                 for index, weight in entries
             )
