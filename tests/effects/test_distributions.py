@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.effects.test_validity import check_effect, create_estimator
+from tests.support.effect_studies import check_effect, create_study
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -19,7 +19,7 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign):
             **{f"other_{index}": rng.random(len(score)) < 0.5 for index in range(20)},
         }
 
-    estimator = create_estimator(draw_columns, discrete_type="ordinal")
+    estimator = create_study(draw_columns, discrete_type="ordinal")
     check_effect(estimator.estimate_effects("score", "stay")[-1], sign * 0.5, max_error=0.04, max_margin=0.25)
     check_effect(
         estimator.estimate_effects("score", "death")[-1], sign * 0.12, max_error=0.02, max_margin=0.08
@@ -36,11 +36,10 @@ def test_odds_ratio_of_a_dose_with_four_values_is_covered():
         dose = rng.choice([1.0, 2, 4, 8], 250_000, p=[0.31, 0.38, 0.24, 0.07])
         return {"dose": dose, "myopathy": rng.logistic(4.5 - 0.4 * dose) < 0}
 
-    effect = create_estimator(draw_columns).estimate_effects("dose", "myopathy")[-1]
+    effect = create_study(draw_columns).estimate_effects("dose", "myopathy")[-1]
     check_effect(effect, 0.4, max_error=0.015, max_margin=0.04)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no answer has a product of three variables")
 def test_confounding_by_an_interaction_of_two_covariates_is_covered():
     def draw_columns(rng):
         age, female = rng.normal(size=250_000), rng.random(250_000) < 0.5
@@ -53,7 +52,7 @@ def test_confounding_by_an_interaction_of_two_covariates_is_covered():
             "density": rng.normal(treatment - 8 * risk, 8),
         }
 
-    effect = create_estimator(draw_columns).estimate_effects("treatment", "density", ["age", "female"])[-1]
+    effect = create_study(draw_columns).estimate_effects("treatment", "density", ["age", "female"])[-1]
     assert effect.combined.lower < 1 < effect.combined.upper
 
 
@@ -63,7 +62,7 @@ def test_high_count_gate_does_not_flatten_a_decaying_tail():
         score[0] = 42
         return {"score": score, "stay": rng.normal(0.5 * score, 3)}
 
-    estimator = create_estimator(draw_columns, discrete_type="ordinal", min_record_count=100)
+    estimator = create_study(draw_columns, discrete_type="ordinal", min_record_count=100)
     check_effect(estimator.estimate_effects("score", "stay")[-1], 0.5, max_error=0.1, max_margin=0.4)
 
 
@@ -80,7 +79,7 @@ def estimate_flat_tail_effect(tail_share, tail_length):
             f"other_{i}": rng.random(len(frail)) < 0.5 for i in range(20)
         }
 
-    effect = create_estimator(draw_columns, discrete_type="ordinal").estimate_effects("frail", "days")[-1]
+    effect = create_study(draw_columns, discrete_type="ordinal").estimate_effects("frail", "days")[-1]
     return effect, 2 * tail_share * (3.5 + tail_length / 2)
 
 

@@ -6,7 +6,6 @@ import pytest
 from scipy import stats
 from statsmodels.stats.meta_analysis import combine_effects
 
-from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.meta_analysis import (
     Estimates,
     combine_sites,
@@ -16,8 +15,8 @@ from fedcausal.effects.meta_analysis import (
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.simulation.reference import PooledSites
 from testbed.effect_reference import fit_reference, read_columns
+from tests.support.effect_studies import EffectStudy
 
 DICTIONARY = build_dictionary(
     [
@@ -66,15 +65,10 @@ def sample_site(rng, row_count, omitted=(), egfr_slope=-0.8):
     )
 
 
-def create_estimator(tables, seed):
-    sites = PooledSites(DICTIONARY, tables, seed, thread_count=1)
-    return EffectEstimator(sites.build_roster()[0], sites)
-
-
 @cache
 def create_exact_study():
     table = sample_site(np.random.default_rng(1), 100_000)
-    return create_estimator({"site": table}, None), read_columns(table)
+    return EffectStudy(DICTIONARY, {"site": table}, None), read_columns(table)
 
 
 @pytest.mark.parametrize(
@@ -119,7 +113,7 @@ def test_private_intervals_cover_when_sites_differ():
     for seed in range(12):
         slopes = rng.normal(-0.8, 0.2, 5)
         tables = {str(i): sample_site(rng, 8000, egfr_slope=slope) for i, slope in enumerate(slopes)}
-        _, effect = create_estimator(tables, seed).estimate_effects("age", "egfr", ["sex", "smoking"])
+        [effect] = EffectStudy(DICTIONARY, tables, seed).estimate_effects("age", "egfr", ["sex", "smoking"])
         site_hits += [row.lower < 10 * slopes[int(row.site)] < row.upper for row in effect.sites]
         combined_hits.append(effect.combined.lower < -8 < effect.combined.upper)
         # The exact 95% interval of someone who knows each site's true slope.
@@ -138,8 +132,8 @@ def test_every_site_has_a_row_or_a_reason():
         "no_egfr": (20_000, ["egfr"]),
         "tiny": (300, ()),
     }
-    estimator = create_estimator({name: sample_site(rng, *size) for name, size in sizes.items()}, 1)
-    _, effect = estimator.estimate_effects("smoking", "egfr", ["age"])
+    estimator = EffectStudy(DICTIONARY, {name: sample_site(rng, *size) for name, size in sizes.items()}, 1)
+    [effect] = estimator.estimate_effects("smoking", "egfr", ["age"])
     assert [row.site for row in effect.sites] == [
         "full"
     ] and "does not allow for differences" in effect.sentence

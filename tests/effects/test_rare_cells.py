@@ -10,19 +10,18 @@ from scipy.special import expit, logit
 from statsmodels.stats.proportion import confint_proportions_2indep
 
 from fedcausal.effects.covariance_curves import MAX_LOG_ODDS_RATIO, predict_table_covariances
-from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Estimates, compute_wald_intervals
 from fedcausal.effects.results import Effect
 from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals, invert_tests
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.simulation.reference import PooledSites
 from fedcausal.web.plot_axis import Axis
+from tests.support.effect_studies import EffectStudy
 
 PAIR_INDICES = range(8)
 
 
-def create_estimator(site_count, row_count, drug_prevalence, compute_risks, age_slope=0.0):
+def create_study(site_count, row_count, drug_prevalence, compute_risks, age_slope=0.0):
     """Each event depends on age, and on the drug of its own index by `compute_risks(drug)`."""
     tables = {}
     for site in range(site_count):
@@ -34,8 +33,7 @@ def create_estimator(site_count, row_count, drug_prevalence, compute_risks, age_
             columns |= {f"drug{index}": drug.astype(np.uint8), f"event{index}": event.astype(np.uint8)}
         tables[str(site)] = MemoryTable(columns | {"elderly": (age > 1).astype(np.uint8)})
     flags = [Variable(name, "binary", ("0", "1")) for name in tables["0"].variable_names if name != "age"]
-    sites = PooledSites(build_dictionary([Variable("age", "continuous"), *flags]), tables, 1, thread_count=1)
-    return EffectEstimator(sites.build_roster()[0], sites)
+    return EffectStudy(build_dictionary([Variable("age", "continuous"), *flags]), tables, 1)
 
 
 def measure_coverage(intervals, expected):
@@ -44,10 +42,12 @@ def measure_coverage(intervals, expected):
 
 @pytest.mark.parametrize("given", [[], ["age"]])
 def test_cells_within_the_noise_do_not_bias_the_combined_odds_ratio(given):
-    estimator = create_estimator(24, 50_000, 0.03, lambda drug: expit(-4.6 - drug), 0.5 * len(given))
+    estimator = create_study(24, 50_000, 0.03, lambda drug: expit(-4.6 - drug), 0.5 * len(given))
     effects = {0: [], -1: []}
     for drug, event in product(PAIR_INDICES, repeat=2):
-        effects[-(drug == event)].append(estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[1])
+        effects[-(drug == event)].append(
+            estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[-1]
+        )
     for expected, items in effects.items():
         assert measure_coverage([item.combined for item in items], math.exp(expected)) > 0.87
         assert measure_coverage([row for item in items for row in item.sites], math.exp(expected)) > 0.93
@@ -59,7 +59,7 @@ def test_cells_within_the_noise_do_not_bias_the_combined_odds_ratio(given):
 
 @pytest.mark.parametrize(("risks", "expected"), [((0.05, 0), 0), ((0, 0.1), math.inf)])
 def test_empty_cell_gives_an_interval_that_is_bounded_on_one_side(risks, expected):
-    estimator = create_estimator(4, 50_000, 0.3, lambda drug: np.take(risks, drug))
+    estimator = create_study(4, 50_000, 0.3, lambda drug: np.take(risks, drug))
     effects = [estimator.estimate_effects(f"drug{index}", f"event{index}")[1] for index in PAIR_INDICES]
     assert measure_coverage([effect.combined for effect in effects], expected) > 0.87
     effect = next(effect for effect in effects if "unbounded" in effect.sentence)
@@ -71,14 +71,14 @@ def test_empty_cell_gives_an_interval_that_is_bounded_on_one_side(risks, expecte
 
 
 def test_outcome_that_a_threshold_of_the_exposure_fixes_has_no_upper_bound():
-    effect = create_estimator(6, 30_000, 0.3, lambda drug: 0.5).estimate_effects("age", "elderly")[-1]
+    effect = create_study(6, 30_000, 0.3, lambda drug: 0.5).estimate_effects("age", "elderly")[-1]
     assert effect.combined.lower > 100 and effect.combined.upper == math.inf
 
 
-def test_adjusted_odds_ratio_of_an_empty_cell_is_omitted_with_its_cause():
-    estimator = create_estimator(2, 200_000, 0.3, lambda drug: 0.5 * drug, age_slope=0.5)
+def test_adjusted_odds_ratio_of_an_empty_cell_has_no_upper_bound():
+    estimator = create_study(2, 200_000, 0.3, lambda drug: 0.5 * drug, age_slope=0.5)
     [effect] = estimator.estimate_effects("drug0", "event0", ["age"])
-    assert effect.measure == "correlation" and "There is no odds ratio" in effect.sentence
+    assert effect.combined.lower > 50 and effect.combined.upper == math.inf and "unbounded" in effect.sentence
 
 
 @pytest.mark.parametrize("counts", [[[900, 30], [67, 3]], [[5, 400], [60, 20]], [[2, 9], [1, 700]]])
@@ -114,8 +114,7 @@ def test_noisy_variances_at_many_small_sites_do_not_shrink_a_slope():
         responses = doses + rng.standard_normal(doses.shape, np.float32)
         tables[str(site)] = MemoryTable({f"lab{i}": values for i, values in enumerate([*doses, *responses])})
     dictionary = build_dictionary(Variable(name, "continuous") for name in tables["0"].variable_names)
-    sites = PooledSites(dictionary, tables, 1, thread_count=1)
-    estimator = EffectEstimator(sites.build_roster()[0], sites)
+    estimator = EffectStudy(dictionary, tables, 1)
     effects = [estimator.estimate_effects(f"lab{index}", f"lab{index + 28}") for index in range(28)]
     correlation, slope = np.mean([[item.combined.estimate for item in pair] for pair in effects], axis=0)
     assert slope == pytest.approx(1, abs=0.012) and correlation == pytest.approx(0.5**0.5, abs=0.009)

@@ -3,7 +3,8 @@
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
+from itertools import combinations
 
 import numpy as np
 
@@ -16,8 +17,8 @@ from fedcausal.protocol.dictionary import Dictionary, Subgroup
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import Roster, RosterCohort
-from fedcausal.queries.family.features import FeatureTables
-from fedcausal.queries.family.models import Model
+from fedcausal.queries.family.features import FeatureTable, FeatureTables
+from fedcausal.queries.family.models import Model, ModelTerm
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals, decode_time_marginals
 from fedcausal.queries.subgroups import find_selectors
 
@@ -147,6 +148,26 @@ def predict_scales(cohort: ReleasedCohort, model: Model) -> Array:
     return scales
 
 
+def _predict_correlations(cohort: ReleasedCohort, model: Model) -> Iterator[tuple[int, int, float]]:
+    """If the variables are independent, only terms of the same variables correlate: through their levels."""
+
+    @cache
+    def correlate_factors(first: FeatureTable, second: FeatureTable) -> float:
+        counts = cohort.get_marginal(first.variable).level_counts
+        if first is second or not len(counts):
+            return float(first is second)
+        first_values, second_values = (item.unit * item.integers[: len(counts)] for item in (first, second))
+        products = (counts * first_values * second_values).sum() / counts.sum()
+        return float(products) / (first.deviation * second.deviation)
+
+    groups: dict[tuple[str, ...], list[ModelTerm]] = {}
+    for term in model.terms:
+        groups.setdefault(tuple(factor.variable for factor in term.factors), []).append(term)
+    for first, second in (pair for group in groups.values() for pair in combinations(group, 2)):
+        if value := round(math.prod(map(correlate_factors, first.factors, second.factors)), 4):
+            yield first.index, second.index, value
+
+
 def describe_cohort(
     cohort: ReleasedCohort,
     model: Model,
@@ -159,6 +180,7 @@ def describe_cohort(
         cohort.site,
         cohort.cohort.cohort_id,
         tuple(scales.tolist()),
+        tuple(_predict_correlations(cohort, model)),
         contrasts,
         model.response.deviation,
         model.response.mean,

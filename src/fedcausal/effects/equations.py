@@ -11,6 +11,7 @@ from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, estimate_bet
 from fedcausal.effects.newton_step import ScoreEquations, Steps, compute_steps
 from fedcausal.effects.reporting import CohortEstimate
 from fedcausal.effects.results import is_ratio
+from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Term
 from fedcausal.queries.family.answer import FamilySums
 
 # The prior deviation of a cohort's residual variance, relative to the pooled one.
@@ -19,8 +20,12 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 # One Newton step errs by half the difference that the exposure makes to the mean squared change of the
 # predictor. This is the share of that mean which the allowance takes for the difference.
 _CURVATURE_SHARE = 0.5
+# A covariate that acts in a step confounds through all polynomials. Those beyond a model's degree add up to
+# at most this multiple of the confounding that the upper half of its own removes.
+_OMITTED_DEGREE_RATIO = 3.0
 # The prior deviation of what one term adds to the predictor in the last step.
 _TYPICAL_STEP = 0.05
+_MAX_VARIANCE_INFLATION = 50.0
 # A larger change of the predictor leaves an error that this allowance may not cover.
 MAX_REMAINING_STEP = 0.8
 
@@ -54,7 +59,9 @@ class Solution(NamedTuple):
 
 
 def build_equations(item: CohortSums, dispersion: float) -> ScoreEquations:
-    sums = item.sums
+    sums, correlations = item.sums, np.eye(len(item.start))
+    for row, column, value in item.cohort.correlations:
+        correlations[row, column] = correlations[column, row] = value
     return ScoreEquations(
         item.start,
         sums.scores,
@@ -62,6 +69,7 @@ def build_equations(item: CohortSums, dispersion: float) -> ScoreEquations:
         sums.information,
         np.where(sums.is_pair_released, sums.information_deviations**2, np.inf),
         np.array(item.cohort.scales),
+        correlations,
         dispersion,
     )
 
@@ -159,16 +167,21 @@ def measure_remaining_step(solution: Solution) -> float:
 
 
 def list_estimates(
-    estimand: Estimand, items: Sequence[CohortSums], solution: Solution, removed_square: float = 0.0
+    estimand: Estimand,
+    terms: Sequence[Term],
+    items: Sequence[CohortSums],
+    solution: Solution,
+    removed_square: float = 0.0,
 ) -> list[CohortEstimate]:
-    """Return each cohort's contrasts, with an allowance for the curvature that one Newton step ignores.
+    """Return each cohort's contrasts, with allowances for what the model and its one Newton step omit.
 
-    `removed_square` is the mean square of a part of the predictor that the equations no longer have.
+    `terms` are those of the equations, without the intercept. `removed_square` is the mean square of a part
+    of the predictor that the equations no longer have.
     """
     sizes, steps = np.array([contrast.size for contrast in estimand.contrasts]), solution.steps
     true_step, between_variances = estimate_true_step(solution)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
-    estimates = []
+    (correction, omitted_confounding), estimates = _extrapolate_polynomials(terms, items, solution), []
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
         weights = build_contrast_weights(item.cohort, len(true_step))
         # The error of the information multiplies the step.
@@ -178,19 +191,63 @@ def list_estimates(
         biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
         if is_ratio(estimand.measure):
             biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
+        biases = np.hypot(biases, omitted_confounding)
         covariances, predicted = (
             weights @ matrices[row] @ weights.T
             for matrices in (steps.covariances, steps.predicted_covariances)
         )
         covariances += sensitivities * own_errors @ sensitivities.T
         is_usable = np.asarray(weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1))
-        values = weights @ (equations.start + steps.steps[row])
+        values = weights @ (equations.start + steps.steps[row]) + correction
         estimates.append(
             CohortEstimate(
-                item.cohort, item.sums.record_count, values, covariances, predicted, is_usable, biases
+                item.cohort,
+                item.sums.record_count,
+                values,
+                covariances,
+                predicted,
+                is_usable,
+                biases,
+                weights @ equations.start,
             )
         )
     return estimates
+
+
+def _extrapolate_polynomials(
+    terms: Sequence[Term], items: Sequence[CohortSums], solution: Solution
+) -> tuple[Array, Array]:
+    """Return what polynomials of higher degrees would add to each contrast, and a bound on its error."""
+    degrees: dict[str, dict[int, int]] = {}
+    for index, term in enumerate(terms, 1):
+        if len(term) == 1 and isinstance(term[0], Curve):
+            degrees.setdefault(term[0].variable, {})[index] = len(term[0].loadings)
+    steps, (corrections, bounds) = solution.steps, np.zeros((2, len(items[0].cohort.contrasts)))
+    weights = np.array([build_contrast_weights(item.cohort, 1 + len(terms)) for item in items])
+    coefficients = np.array([item.start for item in solution.equations]) + steps.steps
+    sizes = np.square([item.scales[0] for item in solution.equations])[:, None] * weights.any(axis=2)
+    for own_degrees in degrees.values():
+        upper = [
+            index for index, degree in own_degrees.items() if degree > max(2, max(own_degrees.values()) / 2)
+        ]
+        # What the terms `upper` add to each contrast, by being in the model. A term that a cohort does
+        # not estimate has a row of zeros.
+        blocks = steps.inverses[:, upper][:, :, upper] + np.eye(len(upper)) * ~steps.is_free[:, upper, None]
+        shifts = weights @ steps.inverses[:, :, upper] @ np.linalg.solve(blocks, coefficients[:, upper, None])
+        mean_shifts = (sizes * shifts[:, :, 0]).sum(axis=0) / sizes.sum(axis=0).clip(1e-300)
+        # A smooth confounder can act through low degrees, but not through the upper half of all.
+        corrections += mean_shifts * (max(own_degrees.values()) == CURVE_BASIS_SIZE)
+        bounds += np.abs(mean_shifts)
+    return corrections, _OMITTED_DEGREE_RATIO * bounds
+
+
+def is_exposure_determined(solution: Solution) -> bool:
+    """Return whether the covariates explain nearly all of the variance of the exposure's first term."""
+    steps = solution.steps
+    products = steps.inverses[:, 1, 1] * np.array([item.information[1, 1] for item in solution.equations])
+    return bool(
+        steps.is_free[:, 1].any() and np.median(products[steps.is_free[:, 1]]) > _MAX_VARIANCE_INFLATION
+    )
 
 
 def build_contrast_weights(cohort: ModelCohort, size: int) -> Array:

@@ -30,6 +30,8 @@ from fedcausal.protocol.family_queries import (
     Feature,
     Levels,
     Missing,
+    Spline,
+    Term,
     build_family_query,
 )
 from fedcausal.protocol.plans import PlanSource
@@ -195,7 +197,11 @@ class FamilyEstimator:
                 return []
             # An odds ratio shrinks when a cause of the outcome is left out, even if it confounds nothing.
             bias_share += removed_square * estimand.outcome_share * (1 - estimand.outcome_share)
-        estimates = equations.list_estimates(estimand, items, solution, removed_square)
+        if equations.is_exposure_determined(solution):
+            return []
+        terms: list[Term] = [(feature,) for feature in exposure.features]
+        terms += _list_covariate_terms(scope, location.family).values()
+        estimates = equations.list_estimates(estimand, terms, items, solution, removed_square)
         estimates = [item for item in estimates if item.is_usable.any()]
         if not estimates:
             return []
@@ -220,7 +226,11 @@ def _has_model(scope: Scope, response: Response, family: Family) -> bool:
         is_categorical = scope.get_variable(name).type == "categorical"
         if not count or (is_categorical and count < len(scope.rank_levels(name)) - 1):
             return False
-    return True
+    return all(
+        any(isinstance(item, Spline) and item.period for item in _list_main_terms(family, name).values())
+        for name in scope.covariates
+        if name in scope.consortium.dictionary.dates
+    )
 
 
 def _list_main_terms(family: Family, name: str) -> dict[int, Feature]:
@@ -228,6 +238,14 @@ def _list_main_terms(family: Family, name: str) -> dict[int, Feature]:
         index: term[0]
         for index, term in enumerate(family.terms, 1)
         if len(term) == 1 and term[0].variable == name and not isinstance(term[0], Missing)
+    }
+
+
+def _list_covariate_terms(scope: Scope, family: Family) -> dict[int, Term]:
+    return {
+        index: term
+        for index, term in enumerate(family.terms, 1)
+        if all(item.variable in scope.covariates and not isinstance(item, Missing) for item in term)
     }
 
 
@@ -256,11 +274,7 @@ def _project_model(
             return None
     main_terms = _list_main_terms(family, exposure_name)
     loadings, misfits = _fit_functions(cohort, list(main_terms.values()), exposure.features)
-    kept_indices = [
-        index
-        for index, term in enumerate(family.terms, 1)
-        if all(item.variable in covariates and not isinstance(item, Missing) for item in term)
-    ]
+    kept_indices = list(_list_covariate_terms(scope, family))
     exposure_columns = np.zeros((family.size, len(exposure.features)))
     exposure_columns[list(main_terms)] = loadings
     identity = np.eye(family.size)
@@ -324,13 +338,16 @@ def _reduce_equations(
     )
     is_used = np.asarray(squares.any(axis=0))
     is_known = (squares.T @ ~is_pair_released @ squares == 0) & np.outer(is_used, is_used)
+    predicted = columns.T @ (full.correlations * np.outer(full.scales, full.scales)) @ columns
+    scales = np.sqrt(predicted.diagonal().clip(0))
     reduced = ScoreEquations(
         start,
         columns.T @ (full.scores + full.information @ removed),
         np.where(is_used, score_variances, np.inf),
         columns.T @ full.information @ columns,
         np.where(is_known, squares.T @ information_variances @ squares, np.inf),
-        np.sqrt(squares.T @ full.scales**2),
+        scales,
+        predicted / np.outer(scales, scales).clip(1e-300),
         full.dispersion,
     )
     return reduced, max(float(removed @ mean_products @ removed), 0.0)

@@ -176,7 +176,7 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
             if site in answered_sites
             else AbsentSite(site, "no_answer", "did not answer the fit")
         )
-    estimates = equations.list_estimates(plan.estimand, items, solution)
+    estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
     if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit")):
         return FitResult(effects)
     return FitResult(refusal="no site released the sums of the exposure")

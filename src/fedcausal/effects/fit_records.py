@@ -63,6 +63,8 @@ class ModelCohort(msgspec.Struct, frozen=True):
     cohort_id: str
     # For each coefficient: the predicted root of its information. It is 0 for a constant term.
     scales: tuple[float, ...]
+    # The predicted correlations that are not 0, each with the indices of its two coefficients.
+    correlations: tuple[tuple[int, int, float], ...]
     # For each contrast: its nonzero weights, as a coefficient's index and a value. Empty if it has none here.
     contrasts: tuple[tuple[tuple[int, float], ...], ...]
     response_deviation: float

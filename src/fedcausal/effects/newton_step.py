@@ -1,8 +1,8 @@
 """One Newton step in each cohort, over all coefficients, from its noisy scores and information.
 
 The inverse of a noisy matrix amplifies the noise. So each entry of a cohort's standardized information is
-shrunk toward the other cohorts' mean, and that mean toward the identity matrix. Most entries are near their
-prior mean and a few are far from it, so each prior is a mixture of a narrow and a wide normal distribution.
+shrunk toward the other cohorts' mean, and that mean toward the marginals' prediction. Most entries are near
+their prior mean and a few are far from it, so each prior is a mixture of a narrow and a wide normal distribution.
 Without noise nothing is shrunk.
 """
 
@@ -25,7 +25,7 @@ class _Prior(NamedTuple):
     wide_probability: float
 
 
-# Of the consortium's mean about the identity matrix, and of a cohort about that mean.
+# Of the consortium's mean about the marginals' prediction, and of a cohort about that mean.
 _CONSORTIUM_PRIOR = _Prior(0.1, 0.025, 0.35, 0.15)
 _COHORT_PRIOR = _Prior(0.05, 0.015, 0.2, 0.05)
 # The deviation of a standardized diagonal entry about its cohort's mean, and of that mean about 1.
@@ -41,8 +41,10 @@ class ScoreEquations(NamedTuple):
     score_variances: Array
     information: Array
     information_variances: Array
-    # The root of each diagonal entry of `information`, as the released marginals predict it.
+    # As the released marginals predict them: the root of each diagonal entry of `information`, and the
+    # matrix divided by those.
     scales: Array
+    correlations: Array
     # The ratio of a score's sampling variance to its information.
     dispersion: float = 1.0
 
@@ -69,7 +71,7 @@ class Steps(NamedTuple):
 
 def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     """Solve each cohort's equations. All of them must have the same terms."""
-    _, scores, score_variances, information, variances, scales, dispersions = map(
+    _, scores, score_variances, information, variances, scales, correlations, dispersions = map(
         np.array, zip(*equations, strict=True)
     )
     is_free = (scales > 0) & np.isfinite(score_variances)
@@ -78,18 +80,19 @@ def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     variances, predicted_units = np.where(is_used, variances, np.inf), scales[:, :, None] * scales[:, None, :]
     levels, predicted_levels = _estimate_levels(information / predicted_units, variances / predicted_units**2)
     units = predicted_units * np.array([levels, predicted_levels])[:, :, None, None]
-    observed, variances = information / units[0], variances / units[0] ** 2
+    observed, variances = information / units[0] - correlations, variances / units[0] ** 2
 
     weights = 1 / (variances + _list_narrow_variances(_COHORT_PRIOR, len(identity)))
     totals = np.maximum(_sum_other_cohorts(weights), 1e-12)
     means = _sum_other_cohorts(weights * observed) / totals
-    predicted, errors, _ = _shrink_entries(means, 1 / totals, identity, 0.0, _CONSORTIUM_PRIOR)
+    predicted, errors, _ = _shrink_entries(means, 1 / totals, 0.0, 0.0, _CONSORTIUM_PRIOR)
     if len(equations) > 1:
         shrunk, remaining, shares = _shrink_entries(observed, variances, predicted, errors, _COHORT_PRIOR)
     else:
-        shrunk, remaining, shares = _shrink_entries(observed, variances, identity, 0.0, _CONSORTIUM_PRIOR)
+        shrunk, remaining, shares = _shrink_entries(observed, variances, 0.0, 0.0, _CONSORTIUM_PRIOR)
     matrices = _raise_eigenvalues(
-        np.where(is_used, [shrunk, predicted], identity), np.array([remaining, errors]) * is_used
+        np.where(is_used, np.array([shrunk, predicted]) + correlations, identity),
+        np.array([remaining, errors]) * is_used,
     )
 
     inverses = np.linalg.inv(matrices) / units * is_used
@@ -132,7 +135,11 @@ def _list_narrow_variances(prior: _Prior, size: int) -> Array:
 
 
 def _shrink_entries(
-    observed: Array, noise_variances: Array, means: Array, mean_variances: Array | float, prior: _Prior
+    observed: Array,
+    noise_variances: Array,
+    means: Array | float,
+    mean_variances: Array | float,
+    prior: _Prior,
 ) -> tuple[Array, Array, Array]:
     """Return the posterior means and variances, and the weights of `observed` in the means.
 

@@ -16,7 +16,8 @@ from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
 from fedcausal.effects.models import Model, Scope, build_model, list_responses
 from fedcausal.effects.results import EffectRefusedError, is_ratio
-from fedcausal.effects.strengths import rank_covariates
+from fedcausal.effects.strengths import measure_confounding
+from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Curve, Term, build_family_query
@@ -28,12 +29,13 @@ from fedcausal.queries.group_gate import predict_gate_rho
 _LAST_ROUND_SHARE = 1 - 3 * CHEAP_ROUND_SHARE
 # Of the noise's variance: in any fit, and for each term. The noise on the other scores reaches the exposure
 # through its correlations, and clipping weights lower the information.
-_NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.3, 0.035
+_NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.2, 0.03
 # Information is the count of events for a rare outcome, and of records for a linear model. A fit gets one
 # curve or product for this much of it in all cohorts.
 _INFORMATION_PER_TERM = 200
 # A variable's polynomials share one noise floor. So higher degrees need this much in the average cohort.
 _BASIC_DEGREE, _MIN_DETAILED_INFORMATION = 4, 25_000
+_MAX_EXPLAINED_SHARE = 0.97
 # The marginals give only an upper bound on the complete cases, and the gate is noisy.
 _GATE_COUNT_SHARE = 0.8
 
@@ -70,7 +72,14 @@ class Prediction:
 
 def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Prediction]:
     """`allowances` has the sites that take part. The models themselves depend on all cohorts of `scope`."""
-    responses, covariates = list_responses(scope), rank_covariates(scope)
+    if len(scope.covariates) >= MAX_TERM_COUNT:
+        raise EffectRefusedError(
+            f"a fit has at most {MAX_TERM_COUNT - 1} covariates, not {len(scope.covariates)}"
+        )
+    responses, (covariates, explained_share) = list_responses(scope), measure_confounding(scope)
+    if explained_share > _MAX_EXPLAINED_SHARE:
+        name = isolate_name(scope.question.exposure)
+        raise EffectRefusedError(f"the covariates leave too little of the variance of {name} for an estimate")
     sources = tuple((item.site, item.cohort.cohort_id) for item in scope.cohorts)
     cohorts, predictions = [item for item in scope.cohorts if item.site in allowances], []
     for index, response in enumerate(responses):
@@ -79,7 +88,9 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
         if not rows:
             raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
         model_cohorts, *columns = zip(*rows, strict=True)
-        arrays = map(np.array, columns)
+        sampling_variances, noise_variances, gate_shares = map(np.array, columns)
+        inflation = 1 / (1 - explained_share)
+        arrays = inflation * sampling_variances, inflation**2 * noise_variances, gate_shares
         predictions.append(Prediction(model, index, len(responses), sources, list(model_cohorts), *arrays))
     return predictions
 

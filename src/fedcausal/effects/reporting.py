@@ -40,6 +40,8 @@ class CohortEstimate(NamedTuple):
     is_usable: np.ndarray
     # The allowance for the error of one Newton step.
     biases: Array
+    # The contrasts before the step.
+    starts: Array
 
 
 def combine_contrast(estimates: Sequence[CohortEstimate], weights: Array) -> Intervals | None:
@@ -75,6 +77,8 @@ def build_effects(
     for index, contrast in enumerate(estimand.contrasts):
         if not (intervals := combine_contrast(estimates, np.eye(len(estimand.contrasts))[index])):
             continue
+        if is_ratio(estimand.measure) and contrast.size == 1:
+            intervals = _allow_for_small_cell(intervals, estimates, index)
         rows = [
             _build_site_row(
                 estimand.measure,
@@ -103,6 +107,31 @@ def build_effects(
             interaction_p_value=p_value,
         )
         yield complete_effect(effect, estimand.outcome_share, estimand.notes)
+
+
+def _allow_for_small_cell(intervals: Intervals, estimates: Sequence[CohortEstimate], index: int) -> Intervals:
+    """Extend the bound that is further from the null, where one Newton step understates the distance.
+
+    If a cell's count must fall by the share t, the step is t, but the ratio's logarithm moves by -log(1 - t).
+    So the bound is infinite if the cell may be empty.
+    """
+    used = [item for item in estimates if item.is_usable[index]]
+    precisions = np.array([1 / item.covariances[index, index] for item in used])
+    start = float(np.average([item.starts[index] for item in used], weights=precisions))
+
+    def extend_bound(bounds: Array, precision: float) -> Array:
+        side = 1 if bounds[0] > 0 else -1
+        share = max(side * (bounds[0] - start) + NORMAL_QUANTILE / math.sqrt(precision), 0.0)
+        extension = -math.log1p(-share) - share if share < 1 else math.inf
+        return bounds + np.where([False, side < 0, side > 0], side * extension, 0.0)
+
+    site_precisions = np.bincount(
+        np.unique([item.cohort.site for item in used], return_inverse=True)[1], precisions
+    )
+    return intervals._replace(
+        sites=np.array(list(map(extend_bound, intervals.sites, site_precisions))),
+        combined=extend_bound(intervals.combined, precisions.sum()),
+    )
 
 
 def complete_effect(effect: Effect, outcome_share: float, notes: Sequence[str] = ()) -> Effect:

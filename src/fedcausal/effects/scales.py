@@ -99,11 +99,12 @@ def _build_numeric_scale(
     values, trimmed_values = np.zeros((2, len(cohorts), point_count))
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
     is_clipped, full_variances = np.zeros(values.shape, bool), np.zeros(len(cohorts))
-    extrapolated_shares = np.zeros(len(cohorts))
+    extrapolated_shares, feature_variances = np.zeros(len(cohorts)), np.ones(len(cohorts))
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
         marginal, feature_map, count_noise, *_ = cohort
+        feature_variances[row] = feature_map.deviation**2
         if feature_map.grid is None:
             values[row] = trimmed_values[row] = codes = np.arange(point_count)
             weights[row] = _extrapolate_level_counts(cohort)
@@ -133,7 +134,7 @@ def _build_numeric_scale(
             is_clipped[row] |= np.minimum(_PROBABILITIES, 1 - _PROBABILITIES) < _MIN_FITTED_TAIL_SHARE
         features[row] = _look_up_features(feature_map, codes, width)
     weights /= weights.sum(axis=1, keepdims=True)
-    ridges = np.where(np.arange(width) > 0, _POLYNOMIAL_RIDGE, _MIN_RIDGE)
+    ridges = np.where(np.arange(width) > 0, _POLYNOMIAL_RIDGE, _MIN_RIDGE) * feature_variances[:, None, None]
     coefficients = _fit_features(features, weights, trimmed_values[:, :, None], ridges)[1]
     fitted, values = (
         part - (part * weights).sum(axis=1, keepdims=True)

@@ -1,6 +1,7 @@
-"""Ranks a fit's covariates by the sites' moments, so that the strongest confounders get products first."""
+"""What the sites' moments say about a fit's covariates, before any charge."""
 
-import math
+from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
 
@@ -8,21 +9,36 @@ from fedcausal.effects.models import Scope
 from fedcausal.effects.moments import MomentTable
 from fedcausal.protocol.queries import MomentQuery
 
+# Correlations from different records need not be consistent.
+_MIN_EIGENVALUE = 0.01
 
-def rank_covariates(scope: Scope) -> list[str]:
-    """Sort by the correlations of each covariate's first feature with the exposure's and the outcome's."""
-    if len(scope.covariates) < 3:
-        return scope.covariates
+
+class Confounding(NamedTuple):
+    # The strongest confounders are first, so that they get curves and products first.
+    covariates: list[str]
+    # The share of the exposure's variance that the covariates explain.
+    explained_share: float
+
+
+def measure_confounding(scope: Scope) -> Confounding:
+    """Use the pooled correlations of the variables' first features."""
+    if not scope.covariates:
+        return Confounding([], 0.0)
     dictionary, answers = (
         scope.consortium.dictionary,
         scope.consortium.read_answers(scope.cohorts, MomentQuery()),
     )
     table = MomentTable(dictionary, [item.cohort for item in scope.cohorts], answers)
-
-    def measure_correlation(*names: str) -> float:
-        moments = table.read_moments(np.arange(len(answers)), list(map(dictionary.get_index, names)), [1, 1])
+    indices = list(map(dictionary.get_index, [*scope.question.names[:2], *scope.covariates]))
+    matrix = np.eye(len(indices))
+    for row, column in combinations(range(len(indices)), 2):
+        moments = table.read_moments(np.arange(len(answers)), [indices[row], indices[column]], [1, 1])
         sums = np.tensordot(moments.record_counts, moments.covariances, 1)
-        return abs(float(sums[0, 1])) / math.sqrt(max(sums[0, 0] * sums[1, 1], 1e-12))
-
-    ends = scope.question.exposure, scope.question.outcome
-    return sorted(scope.covariates, key=lambda name: -sum(measure_correlation(name, end) for end in ends))
+        if min(sums.diagonal()) > 0:
+            matrix[row, column] = matrix[column, row] = np.clip(
+                sums[0, 1] / np.sqrt(sums.diagonal().prod()), -1, 1
+            )
+    order = np.argsort(-np.abs(matrix[:2, 2:]).sum(axis=0).round(6), kind="stable")
+    values, vectors = np.linalg.eigh(matrix[2:, 2:])
+    explained_share = float(((matrix[0, 2:] @ vectors) ** 2 / values.clip(_MIN_EIGENVALUE)).sum())
+    return Confounding([scope.covariates[index] for index in order], explained_share)

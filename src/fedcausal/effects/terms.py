@@ -8,6 +8,7 @@ import numpy as np
 from fedcausal.effects.cohorts import ReleasedCohort, pool_level_counts
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Spline, Term
+from fedcausal.queries.family.shapes import list_season_features
 from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
 
 # A line in recorded units reaches this many times the distance from the median to the outer quantiles.
@@ -72,7 +73,8 @@ def list_covariate_features(
     """Return the features that every fit needs, and the further polynomials, by ascending degree."""
     if not variable.is_discrete:
         curves = [Curve(variable.name, (0.0,) * degree + (1.0,)) for degree in range(CURVE_BASIS_SIZE)]
-        return [*curves[:1]], [*curves[1:]]
+        is_date = variable.name in cohorts[0].dictionary.dates
+        return [*curves[:1], *(list_season_features(variable.name) if is_date else ())], [*curves[1:]]
     levels = rank_levels(cohorts, variable, permitted)
     if variable.type != "ordinal" or len(levels) <= _MAX_INDICATOR_COUNT:
         return [build_indicator(variable, [level]) for level in levels[1:]], []
