@@ -64,7 +64,8 @@ def measure_case(case: Case) -> dict[str, Any]:
     if not fit.result.effects:
         return {**row, "is_refused": 1.0, "is_wasted": 1.0}
     [effect] = fit.result.effects
-    estimate, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
+    with np.errstate(divide="ignore"):
+        estimate, lower, upper = (np.log if effect.is_ratio else np.array)(astuple(effect.combined)).tolist()
     exact, margin = fit_exact_meta_analysis(case, totals), (upper - lower) / 2
     return {
         **row,
@@ -73,6 +74,7 @@ def measure_case(case: Case) -> dict[str, Any]:
         "covers_truth": float(lower <= case.true_effect <= upper),
         "covers_pooled": float(lower <= fit_pooled_rows(case, totals) <= upper),
         "exact_covers": float(abs(exact.mean - case.true_effect) <= exact.margin),
+        "is_unbounded": float(math.isinf(margin)),
         # In margins.
         "error": (estimate - case.true_effect) / margin,
         "margin": margin,
@@ -101,7 +103,15 @@ def main() -> None:
 
 
 def print_summary(frame: pd.DataFrame) -> None:
-    means = "is_refused", "is_wasted", "covers_truth", "covers_pooled", "exact_covers", "is_narrow"
+    means = (
+        "is_refused",
+        "is_wasted",
+        "is_unbounded",
+        "covers_truth",
+        "covers_pooled",
+        "exact_covers",
+        "is_narrow",
+    )
     frame = frame.assign(is_narrow=(frame.width_ratio <= 1.5).where(frame.width_ratio.notna()).astype(float))
     statistics = dict.fromkeys(means, "mean") | dict.fromkeys(
         ("width_ratio", "share", "round_count"), "median"

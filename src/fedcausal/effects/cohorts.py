@@ -148,12 +148,12 @@ def predict_scales(cohort: ReleasedCohort, model: Model) -> Array:
     return scales
 
 
-def _predict_correlations(cohort: ReleasedCohort, model: Model) -> Iterator[tuple[int, int, float]]:
+def _predict_correlations(tables: FeatureTables, model: Model) -> Iterator[tuple[int, int, float]]:
     """If the variables are independent, only terms of the same variables correlate: through their levels."""
 
     @cache
     def correlate_factors(first: FeatureTable, second: FeatureTable) -> float:
-        counts = cohort.get_marginal(first.variable).level_counts
+        counts = tables.marginals[first.variable].level_counts
         if first is second or not len(counts):
             return float(first is second)
         first_values, second_values = (item.unit * item.integers[: len(counts)] for item in (first, second))
@@ -170,17 +170,19 @@ def _predict_correlations(cohort: ReleasedCohort, model: Model) -> Iterator[tupl
 
 def describe_cohort(
     cohort: ReleasedCohort,
+    tables: FeatureTables,
     model: Model,
     scales: Array,
     contrasts: tuple[tuple[tuple[int, float], ...], ...],
 ) -> ModelCohort:
+    """`tables` are those that `model` was built from. With filters they differ from the cohort's own."""
     marginal = cohort.get_marginal(model.response.variable)
     means = (marginal.outcome_mean, marginal.time_mean) if model.exposure else ()
     return ModelCohort(
         cohort.site,
         cohort.cohort.cohort_id,
         tuple(scales.tolist()),
-        tuple(_predict_correlations(cohort, model)),
+        tuple(_predict_correlations(tables, model)),
         contrasts,
         model.response.deviation,
         model.response.mean,

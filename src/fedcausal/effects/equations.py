@@ -187,7 +187,9 @@ def list_estimates(
         # The error of the information multiplies the step.
         sensitivities = weights @ steps.inverses[row]
         shared_errors = steps.shared_variances[row] @ true_step**2
-        own_errors = steps.information_variances[row] @ (true_step**2 + between_variances) - shared_errors
+        own_squares = steps.steps[row] ** 2 - steps.covariances[row].diagonal()
+        squares = np.maximum(true_step**2 + between_variances, own_squares * weights.any(axis=0))
+        own_errors = steps.information_variances[row] @ squares - shared_errors
         biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
         if is_ratio(estimand.measure):
             biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))

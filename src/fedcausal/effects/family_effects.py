@@ -156,7 +156,9 @@ class FamilyEstimator:
             if location.query_id in cohort.cohort.query_ids and (sums := self._read_sums(cohort, location)):
                 for model in build_models(query, cohort.tables):
                     items[cohort] = CohortSums(
-                        describe_cohort(cohort, model, predict_scales(cohort, model), ()), sums, start
+                        describe_cohort(cohort, cohort.tables, model, predict_scales(cohort, model), ()),
+                        sums,
+                        start,
                     )
         if not items:
             return {}, np.empty(0)

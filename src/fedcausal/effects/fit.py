@@ -29,7 +29,7 @@ _MAX_FINAL_STEP = 0.25
 # The limit is lower if the main effects' squared steps exceed their variances by this ratio.
 _MAX_SIGNIFICANT_STEP, _MAX_NOISE_RATIO = 0.08, 3.0
 # In residual deviations. A linear step is exact but for the noise on the information, which multiplies it.
-_MAX_FINAL_LINEAR_STEP = 1.0
+_MAX_FINAL_LINEAR_STEP = 0.5
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
 _MAX_STEP = 1.0
 _MAX_LOCAL_OFFSET = 0.5

@@ -21,6 +21,8 @@ from fedcausal.protocol.family_queries import Family, Feature, Levels, Link, Spl
 
 # The reference and the commonest other levels of an exposure or an outcome.
 MAX_REPORTED_LEVEL_COUNT = 25
+# A variable's indicators share one noise floor, so each further level adds noise to all of them.
+_MAX_COVARIATE_LEVEL_COUNT = 12
 # Of the records.
 _MAX_MERGING_SHARE = 0.05
 _LINKS: Mapping[Measure, Link] = {"odds_ratio": "logit", "risk_ratio": "log", "risk_difference": "identity"}
@@ -202,9 +204,8 @@ def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
                 ]
             )
             shares, levels = weights @ is_merged / weights.sum(), scope.rank_levels(name)
-            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE][
-                :MAX_REPORTED_LEVEL_COUNT
-            ]
+            limit = MAX_REPORTED_LEVEL_COUNT if name == question.exposure else _MAX_COVARIATE_LEVEL_COUNT
+            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE][:limit]
             if kept != levels or shares.max() > _MAX_MERGING_SHARE:
                 permitted[name] = set(kept)
                 names.append(name)

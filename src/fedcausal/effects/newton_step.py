@@ -2,8 +2,8 @@
 
 The inverse of a noisy matrix amplifies the noise. So each entry of a cohort's standardized information is
 shrunk toward the other cohorts' mean, and that mean toward the marginals' prediction. Most entries are near
-their prior mean and a few are far from it, so each prior is a mixture of a narrow and a wide normal distribution.
-Without noise nothing is shrunk.
+their prior mean and a few are far from it, so each prior is a mixture of a narrow and a wide normal
+distribution. Without noise nothing is shrunk.
 """
 
 from collections.abc import Sequence
@@ -18,7 +18,8 @@ _MIN_EIGENVALUE = 1e-6
 
 
 class _Prior(NamedTuple):
-    # The narrow deviation: on the diagonal and in the rows of the intercept and the exposure, and elsewhere.
+    # The narrow deviation: on the diagonal, in the rows of the intercept and the exposure, and elsewhere.
+    diagonal_deviation: float
     leading_deviation: float
     other_deviation: float
     wide_deviation: float
@@ -26,10 +27,11 @@ class _Prior(NamedTuple):
 
 
 # Of the consortium's mean about the marginals' prediction, and of a cohort about that mean.
-_CONSORTIUM_PRIOR = _Prior(0.1, 0.025, 0.35, 0.15)
-_COHORT_PRIOR = _Prior(0.05, 0.015, 0.2, 0.05)
-# The deviation of a standardized diagonal entry about its cohort's mean, and of that mean about 1.
-_DIAGONAL_DEVIATION, _LEVEL_DEVIATION = 0.2, 0.4
+_CONSORTIUM_PRIOR = _Prior(0.2, 0.1, 0.025, 0.35, 0.15)
+_COHORT_PRIOR = _Prior(0.07, 0.05, 0.015, 0.2, 0.05)
+# A level is the mean of a cohort's standardized diagonal. These are the deviations of one cohort's from the
+# consortium's, and of that from 1.
+_COHORT_LEVEL_DEVIATION, _CONSORTIUM_LEVEL_DEVIATION = 0.2, 0.4
 _MIN_LEVEL = 0.02
 
 
@@ -114,13 +116,17 @@ def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
 def _estimate_levels(observed: Array, variances: Array) -> tuple[Array, Array]:
     """Return the factor by which each cohort's information exceeds the marginals' prediction.
 
-    Incomplete records and clipping weights lower it. The second result is the other cohorts' mean.
+    Incomplete records and clipping weights lower it. Also return it as the other cohorts predict it.
     """
-    weights = 1 / (np.einsum("cii->ci", variances) + _DIAGONAL_DEVIATION**2)
-    totals, sums = weights.sum(axis=1), (weights * np.einsum("cii->ci", observed)).sum(axis=1)
-    levels = ((sums + 1 / _LEVEL_DEVIATION**2) / (totals + 1 / _LEVEL_DEVIATION**2)).clip(_MIN_LEVEL)
-    others = (_sum_other_cohorts(totals * levels) + 1e-9) / (_sum_other_cohorts(totals) + 1e-9)
-    return levels, others
+    weights = 1 / (np.einsum("cii->ci", variances) + _CONSORTIUM_PRIOR.diagonal_deviation**2)
+    means = np.average(np.einsum("cii->ci", observed), axis=1, weights=weights)
+    noise_variances = 1 / (1 / np.einsum("cii->ci", variances).clip(1e-12)).sum(axis=1)
+    precisions = 1 / (noise_variances + _COHORT_LEVEL_DEVIATION**2)
+    totals = _sum_other_cohorts(precisions) + 1 / _CONSORTIUM_LEVEL_DEVIATION**2
+    predicted = 1 + _sum_other_cohorts(precisions * (means - 1)) / totals
+    shares = 1 / (1 + noise_variances / (1 / totals + _COHORT_LEVEL_DEVIATION**2))
+    levels = predicted + shares * (means - predicted)
+    return levels.clip(_MIN_LEVEL), predicted.clip(_MIN_LEVEL)
 
 
 def _sum_other_cohorts(values: Array) -> Array:
@@ -130,8 +136,8 @@ def _sum_other_cohorts(values: Array) -> Array:
 
 def _list_narrow_variances(prior: _Prior, size: int) -> Array:
     rows, columns = np.indices((size, size))
-    is_leading = (rows == columns) | (np.minimum(rows, columns) < 2)
-    return np.where(is_leading, prior.leading_deviation, prior.other_deviation) ** 2
+    deviations = np.where(np.minimum(rows, columns) < 2, prior.leading_deviation, prior.other_deviation)
+    return np.where(rows == columns, prior.diagonal_deviation, deviations) ** 2
 
 
 def _shrink_entries(

@@ -19,17 +19,19 @@ from fedcausal.effects.results import EffectRefusedError, is_ratio
 from fedcausal.effects.strengths import measure_confounding
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count
+from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Curve, Term, build_family_query
+from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
 from fedcausal.queries.family.release import build_design
 from fedcausal.queries.group_gate import predict_gate_rho
 
 # The last round has about this part of the price.
 _LAST_ROUND_SHARE = 1 - 3 * CHEAP_ROUND_SHARE
-# Of the noise's variance: in any fit, and for each term. The noise on the other scores reaches the exposure
-# through its correlations, and clipping weights lower the information.
-_NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.2, 0.03
+# Of the noise's variance: in any fit, and for each term. Coefficients raise the noise floor, and clipping
+# weights lower the information.
+_NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.2, 0.02
 # Information is the count of events for a rare outcome, and of records for a linear model. A fit gets one
 # curve or product for this much of it in all cohorts.
 _INFORMATION_PER_TERM = 200
@@ -76,15 +78,20 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
         raise EffectRefusedError(
             f"a fit has at most {MAX_TERM_COUNT - 1} covariates, not {len(scope.covariates)}"
         )
-    responses, (covariates, explained_share) = list_responses(scope), measure_confounding(scope)
+    responses, (covariates, explained_share, own_shares) = list_responses(scope), measure_confounding(scope)
     if explained_share > _MAX_EXPLAINED_SHARE:
         name = isolate_name(scope.question.exposure)
         raise EffectRefusedError(f"the covariates leave too little of the variance of {name} for an estimate")
     sources = tuple((item.site, item.cohort.cohort_id) for item in scope.cohorts)
     cohorts, predictions = [item for item in scope.cohorts if item.site in allowances], []
+    pairs = list(zip(cohorts, scope.consortium.read_answers(cohorts, MomentQuery()), strict=True))
     for index, response in enumerate(responses):
         model = _limit_terms(scope, build_model(scope, response, covariates))
-        rows = [row for item in cohorts if (row := _predict_cohort(item, model, allowances[item.site]))]
+        rows = [
+            row
+            for item, answer in pairs
+            if (row := _predict_cohort(item, answer, model, own_shares, allowances[item.site]))
+        ]
         if not rows:
             raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
         model_cohorts, *columns = zip(*rows, strict=True)
@@ -127,7 +134,11 @@ def _get_degree(term: Term) -> int:
 
 
 def _predict_cohort(
-    cohort: ReleasedCohort, model: Model, allowance: Price
+    cohort: ReleasedCohort,
+    moment_answer: Arrays,
+    model: Model,
+    own_shares: Mapping[str, float],
+    allowance: Price,
 ) -> tuple[ModelCohort, Array, Array, float] | None:
     """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`."""
     price, family = allowance.scale_by(_LAST_ROUND_SHARE), model.family
@@ -139,6 +150,7 @@ def _predict_cohort(
         build_family_query([family], "fit", price),
         price.rho,
         price.floor_share / min_record_count**2,
+        moment_answer=moment_answer,
     )
     if not design.allocation:
         return None
@@ -158,6 +170,15 @@ def _predict_cohort(
     if family.link == "log":
         # The link weights a record down as its fitted value approaches the largest one.
         inflation *= 1 + (math.exp(site_model.terms[0].coefficient) / site_model.max_variance) ** 2
+    # The noise on a covariate's scores reaches the exposure in proportion to their squared correlation.
+    noise_ratios: dict[str, list[float]] = {name: [] for name in own_shares}
+    for index, term in enumerate(family.terms[: model.main_term_count], 1):
+        if len(term) == 1 and term[0].variable in own_shares and scales[index]:
+            noise_ratios[term[0].variable].append(score_variances[index] / scales[index] ** 2)
+    leaked_ratio = sum(
+        own_shares[name] * float(np.mean(values)) for name, values in noise_ratios.items() if values
+    )
+    score_variances += leaked_ratio * scales**2
     variances = np.full((2, len(contrasts)), np.inf)
     for column, entries in enumerate(contrasts):
         if entries:
@@ -169,4 +190,9 @@ def _predict_cohort(
     record_count = scales[0] ** 2 / site_model.mean_variance
     gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
     gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
-    return describe_cohort(cohort, site_model, scales, contrasts), variances[0], variances[1], gate_share
+    return (
+        describe_cohort(cohort, design.tables, site_model, scales, contrasts),
+        variances[0],
+        variances[1],
+        gate_share,
+    )

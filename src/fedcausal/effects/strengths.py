@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedcausal.effects.models import Scope
-from fedcausal.effects.moments import MomentTable
+from fedcausal.effects.moments import MomentTable, invert_covariances
 from fedcausal.protocol.queries import MomentQuery
 
 # Correlations from different records need not be consistent.
@@ -18,12 +18,14 @@ class Confounding(NamedTuple):
     covariates: list[str]
     # The share of the exposure's variance that the covariates explain.
     explained_share: float
+    # The share that each covariate explains alone.
+    own_shares: dict[str, float]
 
 
 def measure_confounding(scope: Scope) -> Confounding:
     """Use the pooled correlations of the variables' first features."""
     if not scope.covariates:
-        return Confounding([], 0.0)
+        return Confounding([], 0.0, {})
     dictionary, answers = (
         scope.consortium.dictionary,
         scope.consortium.read_answers(scope.cohorts, MomentQuery()),
@@ -41,4 +43,20 @@ def measure_confounding(scope: Scope) -> Confounding:
     order = np.argsort(-np.abs(matrix[:2, 2:]).sum(axis=0).round(6), kind="stable")
     values, vectors = np.linalg.eigh(matrix[2:, 2:])
     explained_share = float(((matrix[0, 2:] @ vectors) ** 2 / values.clip(_MIN_EIGENVALUE)).sum())
-    return Confounding([scope.covariates[index] for index in order], explained_share)
+    own_shares = dict(zip(scope.covariates, np.square(matrix[0, 2:]).tolist(), strict=True))
+    for name, index in zip(scope.covariates, indices[2:], strict=True):
+        if scope.get_variable(name).type == "categorical":
+            own_shares[name] = _measure_explained_share(table, indices[0], index)
+    return Confounding([scope.covariates[index] for index in order], explained_share, own_shares)
+
+
+def _measure_explained_share(table: MomentTable, exposure: int, covariate: int) -> float:
+    """Regress the exposure's first feature on all of the covariate's."""
+    counts = table.feature_counts[:, covariate]
+    moments = table.read_moments(
+        np.arange(len(counts)), [exposure, covariate], [1, max(int(counts.max()), 1)]
+    )
+    products = moments.covariances[:, :1, 1:]
+    inverses = invert_covariances(moments.covariances[:, 1:, 1:], moments.noise[:, 1:, 1:])
+    shares = (products @ inverses @ products.mT)[:, 0, 0] / moments.covariances[:, 0, 0].clip(1e-12)
+    return float(moments.record_counts @ shares.clip(0, 1) / max(moments.record_counts.sum(), 1))

@@ -162,6 +162,8 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_re
     changes = np.zeros((len(names) + 1, len(names) + 1))
     for first, second in (variables.T, variables.T[::-1]):
         np.add.at(changes, (first, second), coefficients * jumps * (first > 0))
+    for name, limit in _measure_main_ranges(model).items():
+        changes[positions[name], 0] = min(changes[positions[name], 0], limit)
     sets = _list_sets(len(names))
     padding = ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
     fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, has_response)
@@ -253,6 +255,24 @@ def _bound_derivatives(
     derivatives[0, 0] = np.where(is_triple, max_misfit, np.minimum(misfit, max_misfit))
     derivatives[1, 0] = np.maximum(derivatives[1, 0] - model.mean_variance, 0.0)
     return derivatives
+
+
+def _measure_main_ranges(model: Model) -> dict[str, float]:
+    """Return the range of the sum of each variable's main effects, which no change of the variable exceeds.
+
+    For the indicators of many levels it is far below the sum of their coefficients.
+    """
+    sums: dict[tuple[str, float], Floats] = {}
+    for term in model.terms:
+        if len(term.factors) == 1 and term.coefficient:
+            [table] = term.factors
+            # Features with different periods have different codes.
+            key = table.variable, table.period
+            sums[key] = sums.get(key, 0.0) + term.coefficient * term.unit * table.integers
+    ranges: dict[str, float] = {}
+    for (name, _), values in sums.items():
+        ranges[name] = ranges.get(name, 0.0) + float(np.ptp(values))
+    return ranges
 
 
 def _bound_contrasts(
