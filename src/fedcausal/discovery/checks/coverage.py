@@ -31,7 +31,11 @@ def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]
 
     Nothing then tests or predicts that set, so it counts if its correlations are large enough.
     """
-    is_observed = evidence.summary.observed_shares > 0
+    is_observed, is_held = evidence.summary.observed_shares > 0, evidence.summary.is_held
+    # Two variables of one site whose subgroups have few records in common carry no path together.
+    for variable in evidence.summary.selectors:
+        is_observed[variable] |= is_held[is_held[:, variable]].any(axis=0)
+        is_observed[:, variable] |= is_observed[variable]
     is_active = np.count_nonzero(is_observed & ~np.eye(len(is_observed), dtype=np.bool_), axis=1) > 0
     # Its inputs stand in for a derived variable.
     is_active[list(evidence.summary.inputs)] = False

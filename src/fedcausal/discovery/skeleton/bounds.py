@@ -24,7 +24,7 @@ def measure_set_margins(evidence: Evidence, unresolved: Container[Pair]) -> Floa
         members = sorted(parents)
         for member, shifts in zip(members, measure_adjustments(evidence.summary, y, members), strict=True):
             later = positions[positions[:, member] > positions[:, y]]
-            is_doubtful = (later < later[:, [member]]).any(axis=0)
+            is_doubtful = np.asarray((later < later[:, [member]]).any(axis=0))
             is_doubtful[sorted(evidence.parents[member])] |= (member, y) in unresolved
             # The adjustments of a parent by the others are undefined.
             is_doubtful[members] = False

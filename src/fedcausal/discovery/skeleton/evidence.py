@@ -132,14 +132,15 @@ class Evidence:
             if test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
             and not self.knowledge.is_required[pair]
         ]
-        keys = find_measured_sets(self.tester, joined, self.neighbourhoods) + [
+        predicted = [
             TestKey(*test.key.pair, given)
             for test in joined
             for given in list_alternative_sets(
                 self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
             )
         ]
-        keys = list(dict.fromkeys(filter(None, map(self._reduce_challenge, keys))))
+        measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
+        keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self.tester.run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)

@@ -38,15 +38,15 @@ def find_measured_sets(
         keys.append([TestKey(x, y, item) for item in dict.fromkeys(sets)])
     tester.run_tests([key for own_keys in keys for key in own_keys])
     selected = []
-    for own_keys in keys:
+    for deciding, own_keys in zip(tests, keys, strict=True):
         first, *others = tester.run_tests(own_keys)
+        limit = _MAX_REMAINING_SHARE * max(abs(first.effect), abs(deciding.effect))
         separations = [
             test
             for test in others
             if test.verdict == Verdict.INDEPENDENT
             and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
-            and abs(test.effect) + parameters.PRECISION_Z * test.error
-            < _MAX_REMAINING_SHARE * abs(first.effect)
+            and abs(test.effect) + parameters.PRECISION_Z * test.error < limit
         ]
         selected += [test.key for test in sorted(separations, key=lambda test: test.upper)[:_MAX_SET_COUNT]]
     return selected
