@@ -36,7 +36,7 @@ _MIN_REMOVED_COUNT = 3
 # An effect of two causes correlates this much with each, and loads this much on their omitted product.
 _MIN_LOADING = 0.1
 # Two causes are independent if they correlate less than this share of the path through a common neighbour.
-_MAX_PATH_SHARE = 0.2
+_MAX_PATH_SHARE = 0.02
 _MAX_NEIGHBOUR_COUNT = 16
 
 

@@ -1,7 +1,7 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 
 import numpy as np
@@ -15,7 +15,7 @@ from fedcausal.discovery.order.hubs import (
     correct_variances,
     list_joint_causes,
 )
-from fedcausal.discovery.order.sampling import create_pairwise_model, sample_orders
+from fedcausal.discovery.order.sampling import continue_chain, create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.order.stepwise import Model
 from fedcausal.graph.bitsets import compute_closure
@@ -66,11 +66,13 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     ]
     is_parent = _fit_graph(create_pairwise_model(summary.order_correlations), pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
-    run_chain = partial(
-        _run_chain, create_pairwise_model(correct_variances(summary, is_parent)), must_precede, ranks
-    )
+    model = create_pairwise_model(correct_variances(summary, is_parent))
+    run_chain = partial(_run_chain, model, must_precede, ranks)
     positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
-    return summarize_orders(summary, positions, must_precede)
+    orders = summarize_orders(summary, positions, must_precede)
+    # Votes can combine parts of different chains that do not fit together. One more chain removes those edges.
+    refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT)
+    return replace(orders, consensus=summarize_orders(summary, refined, must_precede).consensus)
 
 
 def _rank_variables(summary: Summary) -> Indices:

@@ -68,6 +68,14 @@ def sample_orders(
     return _run_sweeps(model, order, is_ordered, create_fits(model), schedule, seed)[-_SAMPLE_COUNT:]
 
 
+def continue_chain(
+    model: Model, start: Indices, must_precede: NDArray[np.bool_], seed: int
+) -> NDArray[np.int16]:
+    """Like `sample_orders`, from an order that is already good."""
+    schedule = np.full(_SAMPLE_COUNT // 2, _EDGE_LOG_ODDS)
+    return _run_sweeps(model, start.copy(), must_precede | must_precede.T, create_fits(model), schedule, seed)
+
+
 @compile_kernel
 def _run_sweeps(
     model: Model,
