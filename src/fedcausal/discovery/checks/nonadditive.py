@@ -11,6 +11,10 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.protocol.tester import Verdict
 
+# The effect that omitted products can fake, relative to the measured products: a share for any variable, plus a
+# multiple of the share of its variance that the conditioners explain.
+_HIGHER_PRODUCT_SHARE, _PREDICTED_SHARE_RATIO = 0.35, 2.0
+
 
 def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A family shows a strong product of a variable that has no main effect."""
@@ -18,6 +22,22 @@ def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         test = evidence.tests[x, y]
         if test.verdict == Verdict.INDEPENDENT and partner in test.key.given:
             yield Finding((x, y), UnresolvedReason.PRODUCT, (test.key,), partner)
+
+
+def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """Discrete causes that interact in pairs may also interact in threes, which no family has.
+
+    Such a term leaves a small dependence on other variables, and a larger one on those that the causes predict.
+    """
+    variables = evidence.summary.dictionary.variables
+    for y, deviation in evidence.omitted_terms.product_deviations.items():
+        for x in evidence.order[: evidence.order.index(y)] if deviation else ():
+            test = evidence.tests[x, y]
+            given = sorted(test.key.given)
+            is_table = len(given) > 1 and all(variables[item].is_discrete for item in (x, y, *given))
+            share = _HIGHER_PRODUCT_SHARE + _PREDICTED_SHARE_RATIO * (1 - evidence.residual_variances[y, x])
+            if test.verdict == Verdict.DEPENDENT and is_table and abs(test.effect) < share * deviation:
+                yield Finding((x, y), UnresolvedReason.INTERACTION, (test.key,), given[0])
 
 
 def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:

@@ -8,7 +8,12 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
-from fedcausal.discovery.checks.nonadditive import check_joint_causes, check_product_factors, check_squares
+from fedcausal.discovery.checks.nonadditive import (
+    check_higher_products,
+    check_joint_causes,
+    check_product_factors,
+    check_squares,
+)
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
@@ -228,6 +233,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_derived_effects,
     check_selectors,
     check_product_factors,
+    check_higher_products,
     check_joint_causes,
     check_squares,
 )

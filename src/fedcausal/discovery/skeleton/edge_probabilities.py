@@ -5,7 +5,7 @@ of the sampled graphs that have the edge, and the test's likelihood ratio. The l
 so each has an exponent below 1. journal/false-separations.md has the fit of the constants.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -30,39 +30,42 @@ _PRIOR_EFFECT_COUNT, _PRIOR_VARIABLE_COUNT = 0.5, 8
 
 
 def estimate_edge_probabilities(
-    summary: Summary, orders: Orders, tests: Mapping[Pair, Test], residual_variances: Floats
+    summary: Summary,
+    orders: Orders,
+    tests: Mapping[Pair, Test],
+    repeats: Sequence[Test],
+    residual_variances: Floats,
 ) -> Floats:
-    """Return [x, y] for each of `tests`. `residual_variances[y, x]` is that of x given the parents of y."""
-    x, y = np.array(list(tests)).T
-    effects, errors, misfits, notable_effects, is_dependent = np.array(
-        [
-            (
-                abs(test.effect),
-                test.error,
-                test.lack_of_fit,
-                compute_notable_effect(summary, *pair),
-                test.verdict == Verdict.DEPENDENT,
-            )
-            for pair, test in tests.items()
-        ]
+    """Return [x, y] for each of `tests`. `residual_variances[y, x]` is that of x given the parents of y.
+
+    `repeats` are further tests of the same pairs, from the other rounds. Each has its own privacy noise.
+    """
+    size, items = len(orders.consensus), [*tests.values(), *repeats]
+    x, y = np.array([test.key.pair for test in items]).T
+    effects, errors, noise_errors, misfits = np.abs(
+        [(test.effect, test.error, test.noise_error, test.lack_of_fit) for test in items]
     ).T
-    size = len(orders.consensus)
-    rates = (np.bincount(x, is_dependent, size) + _PRIOR_EFFECT_COUNT) / (
-        np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT
-    )
-    deviations = np.sqrt(errors**2 + (parameters.BIAS_SHARE * misfits) ** 2).clip(1e-6)
+    cells = x * size + y
+    # The tests of one pair share all errors but the noise, so those count once for all of them.
+    shared_variances = (errors**2 - noise_errors**2).clip(0) + (parameters.BIAS_SHARE * misfits) ** 2
+    deviations = np.sqrt(noise_errors**2 + np.bincount(cells)[cells] * shared_variances).clip(1e-6)
     # Conditioners that predict x shrink the partial correlation of its edge.
+    notable_effects = np.array([compute_notable_effect(summary, *test.key.pair) for test in items])
     unit_scores = notable_effects * np.sqrt(residual_variances[y, x]) / deviations
-    ratios = np.full(len(x), _MIN_LIKELIHOOD_RATIO)
-    for ratio in _EFFECT_RATIOS:
-        for z_scores in (ratio * unit_scores, -ratio * unit_scores):
-            exponents = z_scores * (effects / deviations - z_scores / 2)
-            ratios += compute_exp(exponents.clip(-50, 50)) / (2 * len(_EFFECT_RATIOS))
+    ratios = np.full(size * size, _MIN_LIKELIHOOD_RATIO)
+    for z_scores in (ratio * unit_scores for ratio in _EFFECT_RATIOS):
+        # The sign of a small effect is unknown.
+        products = z_scores * effects / deviations
+        logarithms = products - z_scores**2 / 2 + compute_log((1 + compute_exp(-2 * products)) / 2)
+        ratios += compute_exp(np.bincount(cells, logarithms, size * size).clip(-50, 50)) / len(_EFFECT_RATIOS)
+    x, y = x[: len(tests)], y[: len(tests)]
+    effect_counts = np.bincount(x, [test.verdict == Verdict.DEPENDENT for test in tests.values()], size)
+    rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(
         _INTERCEPT
         + compute_log(rates[x])
         + _SHARE_EXPONENT * compute_log(orders.edge_shares[x, y] + _MIN_EDGE_SHARE)
-        + _RATIO_EXPONENT * compute_log(ratios)
+        + _RATIO_EXPONENT * compute_log(ratios[x * size + y])
     )
     return probabilities

@@ -79,15 +79,19 @@ class Evidence:
         return tests | {test.key.pair: test for test in sorted(separations, key=lambda test: -test.upper)}
 
     @cached_property
-    def parent_tests(self) -> Mapping[Pair, Test]:
-        """The deciding test of each pair given the parents of its later variable."""
+    def moment_tests(self) -> dict[Pair, Test]:
+        """The moment test of each pair given the parents of its later variable."""
         keys = [
             key
             for index, y in enumerate(self.order)
             for key in list_moment_keys(self.summary, self.order[:index], y, self.parents[y])
         ]
-        tests = {test.key.pair: test for test in self._run_moment_tests(keys)}
-        family_tests: dict[Pair, Test] = {}
+        return {test.key.pair: test for test in self._run_moment_tests(keys)}
+
+    @cached_property
+    def parent_tests(self) -> Mapping[Pair, Test]:
+        """The deciding test of each pair given the parents of its later variable."""
+        tests, family_tests = self.moment_tests, dict[Pair, Test]()
         for test in self.tester.run_tests(self.parent_keys):
             family_tests[test.key.pair] = choose_test(family_tests.get(test.key.pair, test), test)
         return tests | {pair: choose_test(tests[pair], test) for pair, test in family_tests.items()}
@@ -102,7 +106,16 @@ class Evidence:
     @cached_property
     def edge_probabilities(self) -> Floats:
         """[x, y]: the probability of a notable edge. It is calibrated where `tests` shows independence."""
-        return estimate_edge_probabilities(self.summary, self.orders, self.tests, self.residual_variances)
+        family_tests = self.tester.run_tests(self.parent_keys)
+        pairs = dict.fromkeys(test.key.pair for test in family_tests)
+        repeats = [
+            test
+            for test in (*map(self.moment_tests.__getitem__, pairs), *family_tests)
+            if test.verdict != Verdict.UNTESTABLE and test.key != self.tests[test.key.pair].key
+        ]
+        return estimate_edge_probabilities(
+            self.summary, self.orders, self.tests, repeats, self.residual_variances
+        )
 
     @cached_property
     def neighbourhoods(self) -> Neighbourhoods:

@@ -52,6 +52,11 @@ class OmittedTerms:
             if len(term) == 2 and abs(value) > parameters.MIN_STRONG_PRODUCT
             for first, second in (term, term[::-1])
         }
+        # By child: the standard deviation of all its significant products.
+        self.product_deviations = {
+            child: math.sqrt(math.fsum(value**2 for term, value in own.items() if len(term) == 2))
+            for child, own in effects.items()
+        }
         self._factors = [frozenset(feature.variable for feature in term) for term in strongest]
         # Shape (term, variable): the correlation, directly and through the variable's parents.
         self._loadings = np.zeros((len(strongest), len(order)))
