@@ -11,8 +11,8 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.protocol.tester import Verdict
 
-# The effect that omitted products can fake, relative to the measured products: a share for any variable, plus a
-# multiple of the share of its variance that the conditioners explain.
+# The effect that omitted products can fake, relative to the measured products: a share for any variable,
+# plus a multiple of the share of its variance that the conditioners explain.
 _HIGHER_PRODUCT_SHARE, _PREDICTED_SHARE_RATIO = 0.35, 2.0
 
 
@@ -27,7 +27,7 @@ def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """Discrete causes that interact in pairs may also interact in threes, which no family has.
 
-    Such a term leaves a small dependence on other variables, and a larger one on those that the causes predict.
+    Such a term leaves a small dependence on any variable, and a larger one on those that the causes predict.
     """
     variables = evidence.summary.dictionary.variables
     for y, deviation in evidence.omitted_terms.product_deviations.items():

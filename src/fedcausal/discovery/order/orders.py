@@ -70,7 +70,7 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     run_chain = partial(_run_chain, model, must_precede, ranks)
     positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
     orders = summarize_orders(summary, positions, must_precede)
-    # Votes can combine parts of different chains that do not fit together. One more chain removes those edges.
+    # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
     refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT)
     return replace(orders, consensus=summarize_orders(summary, refined, must_precede).consensus)
 
