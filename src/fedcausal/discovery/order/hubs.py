@@ -35,8 +35,9 @@ _FIT_SHARE, _FIT_Z = 0.3, 3.0
 _MIN_REMOVED_COUNT = 3
 # An effect of two causes correlates this much with each, and loads this much on their omitted product.
 _MIN_LOADING = 0.1
-# Two causes are independent if they correlate less than this share of the path through a common neighbour.
-_MAX_PATH_SHARE = 0.02
+# Two causes are independent if they correlate less than this share of the path through a common neighbour,
+# beyond a margin of under the second share. A path cancels an edge by chance about as often as their sum.
+_MAX_PATH_SHARE, _MAX_MARGIN_SHARE = 0.02, 0.1
 _MAX_NEIGHBOUR_COUNT = 16
 
 
@@ -162,8 +163,9 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
     is_close = is_linked & is_strong
     for a, b in np.argwhere(np.triu(multiply(is_close, is_close) > 0, 1)).tolist():
         is_effect = is_strong[a] & is_strong[b] & (is_linked[a] | is_linked[b])
-        is_effect &= abs(first[a, b]) - 2 * errors[starts[a], starts[b]] < _MAX_PATH_SHARE * np.abs(
-            first[a] * first[b]
+        paths, margin = np.abs(first[a] * first[b]), 2 * errors[starts[a], starts[b]]
+        is_effect &= (abs(first[a, b]) - margin < _MAX_PATH_SHARE * paths) & (
+            margin < _MAX_MARGIN_SHARE * paths
         )
         is_effect[[a, b]] = False
         effects = _select_neighbours(summary.order_correlations, is_effect, a)

@@ -76,4 +76,4 @@ def convert_skeleton(
             cells = np.minimum(ends, variables[y]), np.maximum(ends, variables[y])
             separations.is_set[cells], separations.sets[cells] = True, pack_words(is_given[ends])
     is_edge, is_dependent, is_adjacent = (item | item.T for item in (is_edge, is_dependent, is_adjacent))
-    return Adjacencies(is_edge, is_dependent, is_adjacent, np.zeros_like(is_edge), separations), positions
+    return Adjacencies(is_edge, is_dependent, is_adjacent, separations), positions

@@ -48,8 +48,6 @@ class Adjacencies(NamedTuple):
     # The pair is required, or its deciding test is dependent. A check may still leave it unresolved.
     is_dependent: NDArray[np.bool_]
     is_adjacent: NDArray[np.bool_]
-    # Other tests show that moment tests of the pair can exceed their bias bound.
-    is_biased: NDArray[np.bool_]
     # The test of each separated pair.
     separations: PairTests
 
@@ -79,7 +77,6 @@ def plan_comparisons(
     problem: Problem, adjacencies: Adjacencies, positions: NDArray[np.int16], triples: Indices
 ) -> Comparisons:
     """Return a row for each candidate separator of each triple. `positions` is [sample, variable]."""
-    triples = triples[~adjacencies.is_biased[triples[:, 0], triples[:, 2]]]
     triples = triples[~_find_proxy_middles(problem, adjacencies.is_adjacent, triples)]
     pairs, pair_rows = np.unique(triples[:, 0] << 16 | triples[:, 2], return_inverse=True)
     candidates, is_valid = _propose_separators(problem, adjacencies, positions, pairs >> 16, pairs & 0xFFFF)
