@@ -28,6 +28,8 @@ from fedcausal.numerics.randomness import draw_keys
 _GRAPH_COUNT = 48
 _SWEEP_COUNT = 5
 _CHAIN_COUNT = 8
+# A second consensus replaces the first if it needs this many fewer edges.
+_MIN_REMOVED_COUNT = 5
 # One factor fits any three variables.
 _MIN_FACTOR_SIZE = 4
 
@@ -72,7 +74,11 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     orders = summarize_orders(summary, positions, must_precede)
     # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
     refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT)
-    return replace(orders, consensus=summarize_orders(summary, refined, must_precede).consensus)
+    consensus = summarize_orders(summary, refined, must_precede).consensus
+    counts = [
+        _fit_graph(model, np.argsort(item, kind="stable")).sum() for item in (orders.consensus, consensus)
+    ]
+    return replace(orders, consensus=consensus) if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else orders
 
 
 def _rank_variables(summary: Summary) -> Indices:

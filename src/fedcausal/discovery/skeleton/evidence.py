@@ -111,7 +111,9 @@ class Evidence:
         repeats = [
             test
             for test in (*map(self.moment_tests.__getitem__, pairs), *family_tests)
-            if test.verdict != Verdict.UNTESTABLE and test.key != self.tests[test.key.pair].key
+            if test.verdict != Verdict.UNTESTABLE
+            and not test.is_site_specific
+            and test.key != self.tests[test.key.pair].key
         ]
         return estimate_edge_probabilities(
             self.summary, self.orders, self.tests, repeats, self.residual_variances
