@@ -39,7 +39,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
     limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
     size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
-    is_small = size < parameters.SMALL_SHARE * compute_notable_effect(evidence.summary, *pair)
+    notable_effect = compute_notable_effect(evidence.summary, *pair)
+    is_small = size < parameters.SMALL_SHARE * notable_effect
     if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
         # Even a cancellation would hide no notable edge.
         limit = 1.0
@@ -56,7 +57,7 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         bound = (
             abs(test.effect) + parameters.PRECISION_Z * test.error + parameters.BIAS_SHARE * test.lack_of_fit
         )
-        if test.verdict == Verdict.INDEPENDENT and bound < own_limit * abs(first.effect):
+        if test.verdict == Verdict.INDEPENDENT and bound < min(own_limit * abs(first.effect), notable_effect):
             tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
 

@@ -111,9 +111,8 @@ class Evidence:
         repeats = [
             test
             for test in (*map(self.moment_tests.__getitem__, pairs), *family_tests)
-            if test.verdict != Verdict.UNTESTABLE
-            and not test.is_site_specific
-            and test.key != self.tests[test.key.pair].key
+            if test.key != (deciding := self.tests[test.key.pair]).key
+            and test.error < min(2 * deciding.error, 1)
         ]
         return estimate_edge_probabilities(
             self.summary, self.orders, self.tests, repeats, self.residual_variances
