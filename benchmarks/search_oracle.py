@@ -32,7 +32,7 @@ CHECKS = {
     "iod": (
         check_iod,
         1_000,
-        ["marks_not_common", "adjacent_not_common", "lists_without_the_true_pag", "conflicts"],
+        ["marks_not_common", "false_adjacent", "lists_without_the_true_pag", "conflicts"],
     ),
 }
 

@@ -9,6 +9,7 @@ dependent. Run one workload in a process, because the memory figure is the proce
 import argparse
 import resource
 import time
+from dataclasses import replace
 
 import numpy as np
 
@@ -45,15 +46,19 @@ WORKLOADS = {
 class TimedTester:
     def __init__(self, inner):
         self.site_variables, self._inner = inner.site_variables, inner
-        self.pool_correlations = inner.pool_correlations
         self.seconds, self.batch_count = 0.0, 0
 
-    def run_tests(self, batch, replicates):
-        start = time.process_time()
-        outcomes = self._inner.run_tests(batch)
-        self.seconds += time.process_time() - start
-        self.batch_count += 1
-        return outcomes
+    def build_inputs(self, dictionary):
+        inputs = self._inner.build_inputs(dictionary)
+
+        def get_records(batch):
+            start = time.process_time()
+            records = inputs.get_records(batch)
+            self.seconds += time.process_time() - start
+            self.batch_count += 1
+            return records
+
+        return replace(inputs, get_records=get_records)
 
 
 def main():

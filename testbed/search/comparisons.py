@@ -101,5 +101,7 @@ def compare_with_iod(seed, max_count):
         ),
         common_edges=len(certain) // 2,
         common_edges_found=len(claimed.keys() & certain.keys()) // 2,
+        # The search also reads the sizes of correlations, which can decide an edge that independences do not.
         adjacent_not_common=len(claimed.keys() - certain.keys()) // 2,
+        false_adjacent=len(claimed.keys() - true_pag.keys()) // 2,
     )

@@ -61,7 +61,7 @@ def test_overlap_gives_no_wrong_mark_and_no_wrong_separation():
 def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
     totals = sum((compare_with_iod(seed, 5) for seed in range(200)), Counter())
     assert totals["common_marks_found"] >= 0.95 * totals["common_marks"] > 0
-    assert totals["lists_without_the_true_pag"] == totals["marks_not_common"] == 0
+    assert totals["lists_without_the_true_pag"] == totals["marks_not_common"] == totals["false_adjacent"] == 0
 
 
 def test_pair_is_unresolved_when_its_separator_is_never_observed_with_it():

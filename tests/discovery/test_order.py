@@ -1,23 +1,28 @@
-"""The order search on exact correlations, and the ridges that keep pooled correlations positive definite."""
+"""The consensus of the sampled orders, on exact correlations."""
 
 import numpy as np
 import pytest
 
-from fedcausal.discovery.order.search import propose_order
-from fedcausal.numerics.matrices import find_ridges
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.orders import find_orders
+from fedcausal.discovery.order.sampling import create_pairwise_model
+from fedcausal.discovery.order.search import fit_parents
+from fedcausal.protocol.settings import Knowledge
 from fedcausal.protocol.tester import Correlations
-from testbed.search.cases import create_random_dag
+from testbed.search.cases import create_dictionary, create_names, create_random_dag
 from testbed.search.gaussian import create_gaussian_tester, create_weights, draw_weights
 
 
-def propose_for_weights(weights, observed_count=None, order=None, must_precede=None):
-    count = observed_count or len(weights)
-    return propose_order(
-        create_gaussian_tester(weights, count).correlations,
-        [np.arange(count) if order is None else np.array(order)],
-        np.zeros((count, count), bool) if must_precede is None else must_precede,
-        False,
-    )
+def find_consensus(weights, **knowledge):
+    """Return the order, and [effect, cause] of its parents."""
+    dictionary = create_dictionary(create_names(len(weights)))
+    summary = create_gaussian_tester(weights).build_inputs(dictionary).summary
+    order = find_orders(summary, IndexedKnowledge(Knowledge(**knowledge), dictionary)).consensus
+    return order, fit_graph(summary.order_correlations, order)
+
+
+def fit_graph(correlations, order):
+    return fit_parents(create_pairwise_model(correlations), np.array(order)).is_parent
 
 
 @pytest.mark.parametrize(("variable_count", "mean_degree"), [(10, 3), (30, 8), (70, 4)])
@@ -25,34 +30,34 @@ def test_parents_are_the_neighbors_of_the_dag_and_precede_their_children(variabl
     rng = np.random.default_rng(variable_count)
     dag = create_random_dag(rng, variable_count, 0, mean_degree)
 
-    proposal = propose_for_weights(draw_weights(rng, dag))
+    order, is_parent = find_consensus(draw_weights(rng, dag))
 
-    assert (proposal.is_parent | proposal.is_parent.T)[dag].all()
-    assert proposal.is_parent.sum() <= 1.02 * dag.sum()
-    assert sorted(proposal.order) == list(range(variable_count))
-    assert not np.triu(proposal.is_parent[np.ix_(proposal.order, proposal.order)]).any()
+    assert (is_parent | is_parent.T)[dag].all()
+    assert is_parent.sum() <= 1.02 * dag.sum()
+    assert sorted(order) == list(range(variable_count))
+    assert not np.triu(is_parent[np.ix_(order, order)]).any()
 
 
 def test_common_effect_moves_behind_its_causes():
-    proposal = propose_for_weights(create_weights("abc", {"ba": 0.5, "ca": 0.5}))
+    order, is_parent = find_consensus(create_weights("abc", {"ba": 0.5, "ca": 0.5}))
 
-    assert proposal.order[-1] == 0
-    assert np.argwhere(proposal.is_parent).tolist() == [[0, 1], [0, 2]]
+    assert (order[-1], np.argwhere(is_parent).tolist()) == (0, [[0, 1], [0, 2]])
 
 
 def test_order_obeys_knowledge_that_costs_an_edge():
-    must_precede = np.zeros((3, 3), bool)
-    must_precede[0, 1:] = True
+    weights = create_weights("abc", {"ba": 0.5, "ca": 0.5})
 
-    proposal = propose_for_weights(create_weights("abc", {"ba": 0.5, "ca": 0.5}), must_precede=must_precede)
+    order, is_parent = find_consensus(weights, tiers=(("v0000",), ("v0001", "v0002")))
 
-    assert (proposal.order[0], proposal.is_parent.sum()) == (0, 3)
+    assert (order[0], is_parent.sum()) == (0, 3)
 
 
 def test_variable_outside_the_order_is_no_parent():
-    proposal = propose_for_weights(create_weights("abc", {"ab": 0.5, "bc": 0.5}), order=[0, 2])
+    is_parent = fit_graph(
+        create_gaussian_tester(create_weights("abc", {"ab": 0.5, "bc": 0.5})).correlations, [0, 2]
+    )
 
-    assert (proposal.is_parent.sum(), proposal.is_parent[[0, 2], [2, 0]].sum()) == (1, 1)
+    assert np.argwhere(is_parent).tolist() == [[2, 0]]
 
 
 @pytest.mark.parametrize(("error", "edge_count"), [(0.001, 1), (0.1, 0), (np.inf, 0)])
@@ -60,63 +65,13 @@ def test_correlation_within_its_error_proposes_no_parent(error, edge_count):
     matrix, errors = np.eye(6), np.zeros((6, 6))
     matrix[[0, 1], [1, 0]], errors[[0, 1], [1, 0]] = 0.2 * (error < np.inf), error
 
-    proposal = propose_order(
-        Correlations(np.arange(7), matrix, errors), [np.arange(6)], np.zeros((6, 6), bool), False
-    )
-
-    assert proposal.is_parent.sum() == edge_count
+    assert fit_graph(Correlations(np.arange(7), matrix, errors), range(6)).sum() == edge_count
 
 
 def test_any_feature_of_a_variable_makes_it_a_neighbor():
     matrix = np.eye(5)
     matrix[[2, 3], [3, 2]] = 0.3
 
-    proposal = propose_order(
-        Correlations(np.array([0, 3, 4, 5]), matrix, np.zeros((5, 5))),
-        [np.arange(3)],
-        np.zeros((3, 3), bool),
-        False,
-    )
+    is_parent = fit_graph(Correlations(np.array([0, 3, 4, 5]), matrix, np.zeros((5, 5))), range(3))
 
-    assert np.argwhere(proposal.is_parent | proposal.is_parent.T).tolist() == [[0, 1], [1, 0]]
-
-
-def test_regular_matrix_gets_no_ridge():
-    matrix = np.corrcoef(np.random.default_rng(0).normal(size=(8, 100)))
-
-    assert find_ridges(matrix, 0.005) == pytest.approx(np.zeros(8), abs=0.001)
-
-
-@pytest.mark.parametrize(
-    "block", [np.ones((3, 3)), [[1, 0.9, -0.9], [0.9, 1, 0.9], [-0.9, 0.9, 1]]], ids=["copies", "indefinite"]
-)
-def test_ridges_repair_only_the_rows_that_need_them(block):
-    matrix = np.eye(6)
-    matrix[:3, :3] = block
-    least_ridge = -np.linalg.eigvalsh(matrix)[0]
-
-    ridges = find_ridges(matrix, 0.005)
-
-    assert np.linalg.eigvalsh(matrix + np.diag(ridges))[0] > 0
-    assert (1 / np.linalg.inv(matrix + np.diag(ridges)).diagonal()).min() > 0.0025
-    assert ridges[:3].sum() < 3.3 * least_ridge + 0.02
-    assert ridges[3:] == pytest.approx(np.zeros(3), abs=0.001)
-
-
-def test_best_of_several_starts_is_proposed():
-    """With one start, some orders end in a local optimum that has more edges."""
-    rng, must_precede = np.random.default_rng(0), np.zeros((12, 12), bool)
-    edge_counts = []
-    for _ in range(20):
-        weights = draw_weights(rng, create_random_dag(rng, 12, 0, 5))
-        correlations = create_gaussian_tester(weights).correlations
-        orders = [rng.permutation(12) for _ in range(4)]
-        edge_counts.append(
-            [
-                propose_order(correlations, orders[:count], must_precede, False).is_parent.sum()
-                for count in (1, 4)
-            ]
-        )
-    one_start, four_starts = np.sum(edge_counts, axis=0)
-
-    assert four_starts < one_start
+    assert np.argwhere(is_parent).tolist() == [[1, 0]]

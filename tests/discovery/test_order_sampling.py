@@ -28,7 +28,7 @@ def sample_positions(weights, must_precede=None, chain_count=40):
 
 
 def compute_cost(model, order):
-    return fit_parents(model, np.array(order), np.zeros((len(order),) * 2, bool)).costs.sum()
+    return fit_parents(model, np.array(order)).costs.sum()
 
 
 def test_samples_follow_the_distribution_that_enumeration_gives():

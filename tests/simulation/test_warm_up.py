@@ -1,4 +1,4 @@
-from fedcausal.discovery.order.search import _search_order
+from fedcausal.discovery.order.search import _fit_order
 from fedcausal.discovery.orientation.fixpoint import _apply_rules
 from fedcausal.export.layout.kernels import run_auction
 from fedcausal.independence.description import _describe_sites
@@ -12,4 +12,4 @@ def test_warm_up_compiles_the_signatures_of_a_search_and_reaches_the_last_kernel
         task()
 
     assert run_auction.signatures and _describe_sites.signatures
-    assert [len(kernel.signatures) for kernel in (_search_order, _apply_rules, _multiply_stacks)] == [1] * 3
+    assert [len(kernel.signatures) for kernel in (_fit_order, _apply_rules, _multiply_stacks)] == [1] * 3

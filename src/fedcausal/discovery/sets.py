@@ -48,13 +48,6 @@ class SiteCoverage:
         """Return the largest part of each set that one site holds together with x and y."""
         return _restrict_sets(self._site_sets, self.site_variables, x, y, sets)
 
-    def select_shared_members(self, x: Indices, y: Indices, sets: Sets) -> Sets:
-        """Return the part of each set that every site with x and y holds."""
-        shared = sets.copy()
-        for is_held, site_set in zip(self.site_variables, self._site_sets, strict=True):
-            shared[is_held[x] & is_held[y]] &= site_set
-        return shared
-
     def count_holders(self, x: Indices, y: Indices, sets: Sets) -> Indices:
         return _count_holders(self._site_sets, self.site_variables, x, y, sets)
 

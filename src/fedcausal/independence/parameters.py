@@ -1,4 +1,4 @@
-"""Every tuned constant of the method, with its reason. docs/method.md has the equations.
+"""The tuned constants of the moment test and of the marks. `family/parameters.py` has all others.
 
 A change here can change a test or a graph, so it needs a new `TEST_CODE_VERSION`.
 """
@@ -46,11 +46,6 @@ MIN_PANEL_CORRELATION = 0.6
 MIN_SELECTED_VARIANCE = 0.4
 # Among the selected records, the mean of rate * (1 - rate), relative to its value at their mean rate.
 RATE_VARIANCE_RATIO = 0.7
-# The relative error of a variable's variance, for each unit of the odds that its value is missing or merged.
-# Missing the outer third of a normal distribution, by a steep logistic rule, gives about this.
-UNRECORDED_VARIANCE_RATIO = 2.5
-# The limit of that error.
-MAX_PATH_SHARE = 2.0
 
 # Combining sites
 
@@ -61,13 +56,6 @@ OUTLIER_RATIO = 0.5
 # No site is left out if a second one credibly shows this share of its effect.
 SECOND_SITE_RATIO = 0.1
 
-# Verdicts
-
-# A test has lost power if its standard error is this many times that of the pair's unconditional test.
-POWER_LOSS_RATIO = 2.0
-# The bias bound excuses an effect up to this share of the pair's unconditional effect.
-MAX_EXCUSED_SHARE = 0.2
-
 # The search
 
 # Pooled correlations propose an edge above this partial correlation. Tests find the weaker ones.
@@ -76,35 +64,6 @@ MIN_PROPOSED_EFFECT = 0.04
 MIN_CURVED_CORRELATION = 0.2
 # A proposed edge also needs this many standard errors, because conditioning amplifies those.
 PROPOSAL_Z = 8.0
-# The last order search also counts the edges above this effect and this many standard errors. From a poor
-# start, or with lower limits, it follows the bias of linear fits instead.
-MIN_ORDERING_EFFECT = 0.02
-ORDERING_Z = 5.0
-# A test with a wider upper bound than this cannot refute a proposed edge.
-MAX_PROPOSED_BOUND = 0.12
-# The expected number of conditioning sets that may cancel an edge by chance, among those tried for it.
-MAX_CHANCE_CANCELLATION = 0.15
-# The same for an edge of a rival order. It is lower, because the order search selects for cancellations.
-MAX_RIVAL_CANCELLATION = 0.03
-# A member of a separator that correlates this much with an end may only have taken that end's variance.
-MIN_SUBSTITUTE_CORRELATION = 0.3
-# With this correlation it is a near copy of that end.
-MIN_COPY_CORRELATION = 0.8
-# A discrete derived variable counts as a sum if a linear fit on its inputs leaves less of its variance.
-MAX_SUM_RESIDUAL_VARIANCE = 0.05
-# A separation is withdrawn beyond these log odds ratios: of a significant effect that only the bias bound
-# excuses, of a binary pair's bias bound, and of a notable effect, which is about log(1.3).
-MAX_EXCUSED_LOG_ODDS = 0.05
-MAX_BIAS_LOG_ODDS = 0.15
-MAX_UNDETECTED_LOG_ODDS = 0.26
-# Two conditioners may bias a moment test by this many times the bias that a row-level test showed in another.
-REFUTED_BIAS_RATIO = 4.0
-# An edge is audited if its interval reaches this share above its effect.
-MIN_AUDITED_MARGIN = 0.05
-# A table gains members while its noise is this many times smaller than the effect that it examines.
-TABLE_NOISE_RATIO = 20.0
-# The prior odds of a fact that contradicts the proposed order, relative to one that agrees with it.
-UNEXPECTED_FACT_ODDS = 0.05
 # A fact must be this many times as likely as a cancellation, and as strong as a fact that contradicts it.
 CONFLICT_RATIO = 2.0
 # A variable with less of its variance left than this, given a few others, is named in the notes.

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import borrow_arrays
 from fedcausal.numerics.kernels import compile_cached
-from fedcausal.numerics.row_operations import align_length, allocate_rows, subtract_rows
+from fedcausal.numerics.row_operations import subtract_rows
 
 Matrix = NDArray[np.float64]
 
@@ -16,8 +16,6 @@ Matrix = NDArray[np.float64]
 _MIN_PIVOT = 1e-3
 # This many rows stay in the cache while all other rows are updated with them.
 _BLOCK_SIZE = 24
-# So many of their columns fit the first level of the cache.
-_TILE_WIDTH = 128
 
 
 def multiply_matrices(first: NDArray[Any], *others: NDArray[Any]) -> Matrix:
@@ -39,50 +37,6 @@ def compute_whitening(covariance: NDArray[Any], min_pivot: float = _MIN_PIVOT) -
 def invert_covariance(covariance: Matrix, min_pivot: float = _MIN_PIVOT) -> Matrix:
     whitening = compute_whitening(covariance, min_pivot)
     return multiply_matrices(whitening.T, whitening)
-
-
-def find_ridges(matrix: Matrix, min_variance: float) -> Matrix:
-    """Return small additions to the diagonal that leave each row `min_variance` given all the others.
-
-    They minimize their sum less `min_variance` times the log determinant, by coordinate descent.
-    """
-    ridge = min_variance
-    while (
-        whitening := compute_whitening(matrix + ridge * np.eye(len(matrix)), min_variance / 4)
-    ).diagonal().max() ** 2 * min_variance > 2:
-        ridge *= 4
-    ridges = np.full(len(matrix), ridge)
-    _reduce_ridges(multiply_matrices(whitening.T, whitening), ridges, min_variance)
-    return ridges
-
-
-@compile_cached(error_model="numpy")
-def _reduce_ridges(precision: Matrix, ridges: Matrix, min_variance: float) -> None:
-    """Each change is a rank-one update of `precision`, whose upper triangle gets a block of them at once."""
-    precision, size, count = borrow_arrays(precision), len(ridges), 0
-    diagonal, rows = np.empty(size), np.arange(_BLOCK_SIZE)
-    updates, factors = allocate_rows(_BLOCK_SIZE, align_length(size)), np.empty((size, _BLOCK_SIZE))
-    for index in range(size):
-        diagonal[index] = precision[index, index]
-    # Short first steps share a ridge among the rows that need it together.
-    for step in (0.25, 0.5, 0.5, 0.5, 1.0, 1.0, 1.0, 1.0):
-        for index in range(size):
-            change = max(step * (min_variance - 1 / diagonal[index]), -ridges[index])
-            if not abs(change) > min_variance / 16:
-                continue
-            ridges[index] += change
-            update, scale = updates[count, :size], change / (1 + change * diagonal[index])
-            for column in range(size):
-                update[column] = precision[min(index, column), max(index, column)]
-            subtract_rows(update, updates, 0, rows, factors[index], count)
-            for column in range(size):
-                factors[column, count] = scale * update[column]
-                diagonal[column] -= factors[column, count] * update[column]
-            count = (count + 1) % _BLOCK_SIZE
-            for start in range(0, 0 if count else size, _TILE_WIDTH):
-                stop = min(start + _TILE_WIDTH, size)
-                for row in range(stop):
-                    subtract_rows(precision[row, start:stop], updates, start, rows, factors[row], _BLOCK_SIZE)
 
 
 @compile_cached(error_model="numpy")

@@ -40,7 +40,7 @@ def compile_search() -> None:
 
 
 def compile_order_and_layout() -> None:
-    fit_parents(create_pairwise_model(_CORRELATIONS), np.arange(2), _NO_PAIRS)
+    fit_parents(create_pairwise_model(_CORRELATIONS), np.arange(2))
     sample_orders(create_pairwise_model(_CORRELATIONS), np.arange(2), _NO_PAIRS, seed=0)
     chain = np.eye(_NODE_COUNT, k=1, dtype=bool)
     draw_component(chain | chain.T, np.full((_NODE_COUNT, 2), 50.0))

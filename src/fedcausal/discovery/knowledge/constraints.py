@@ -92,12 +92,6 @@ class IndexedKnowledge:
         )
         return selected
 
-    def sort_variables(self, variables: NDArray[np.int64]) -> NDArray[np.int64]:
-        """Return an order that agrees with the tiers and required edges, and otherwise with `variables`."""
-        predecessors = pack_rows(self.must_precede.T)
-        depths = [find_reachable(predecessors, predecessors[node]).bit_count() for node in variables.tolist()]
-        return variables[np.argsort(depths, kind="stable")]
-
     def _assign_tiers(self, knowledge: Knowledge) -> np.ndarray:
         """Return each variable's tier, or -1."""
         tiers = np.full(len(self._names), -1)

@@ -97,8 +97,7 @@ def _run_chain(model: Model, must_precede: NDArray[np.bool_], ranks: Indices, se
 
 def _fit_graph(model: Model, positions: NDArray[np.int16]) -> NDArray[np.bool_]:
     """Return [effect, cause] for one order."""
-    is_fixed = np.ones((len(positions), len(positions)), np.bool_)
-    return fit_parents(model, np.argsort(positions, kind="stable"), is_fixed).is_parent
+    return fit_parents(model, np.argsort(positions, kind="stable")).is_parent
 
 
 def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np.bool_]:

@@ -1,12 +1,9 @@
-"""Proposes a causal order and each variable's parents, by best order score search (BOSS).
+"""Selects each variable's parents under an order, and moves one variable within it.
 
-The cost of an order sums, over the features, the logarithm of the residual variance given the parents that a
-grow-shrink search selects among earlier features, plus a penalty for each parent. Each variable in turn moves
-to its best position (Andrews et al., NeurIPS 2023). See journal/order-search.md.
+The parents are those that a grow-shrink search selects among the earlier features. A move refits only the two
+variables of each swap, as in best order score search (Andrews et al., NeurIPS 2023).
 """
 
-import math
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +15,6 @@ from fedcausal.discovery.order.stepwise import (
     Fits,
     Model,
     compute_pair_cost,
-    copy_fit,
     create_fits,
     fit_feature,
 )
@@ -28,38 +24,23 @@ from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subrout
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.tester import Correlations
 
-_MAX_SWEEP_COUNT = 30
-# A move stops once it has cost this many times the penalties of the variable's edges.
-_MAX_BARRIER = 3.0
 
-
-class Proposal(NamedTuple):
-    order: Indices
-    # [effect, cause]
-    is_parent: NDArray[np.bool_]
-
-
-class Optimum(NamedTuple):
-    """The result of one local search."""
-
-    order: Indices
+class OrderFit(NamedTuple):
     # [effect, cause]
     is_parent: NDArray[np.bool_]
     # By variable.
     costs: Floats
 
 
-def propose_order(
-    correlations: Correlations, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
-) -> Proposal:
-    """Improve each of `orders`, which list the variables and obey `must_precede`. Return the best."""
-    best = list_optima(create_model(correlations), orders, must_precede, is_near_best)[0]
-    return Proposal(best.order, best.is_parent)
-
-
-def fit_parents(model: Model, order: Indices, must_precede: NDArray[np.bool_]) -> Optimum:
-    """Select the parents without changing `order`."""
-    return list_optima(model, [order], np.ones_like(must_precede), is_near_best=True)[0]
+def fit_parents(model: Model, order: Indices) -> OrderFit:
+    """Select the parents of the variables that `order` lists."""
+    size, fits = len(model.starts) - 1, create_fits(model)
+    owners, is_parent = np.repeat(np.arange(size), np.diff(model.starts)), np.zeros((size, size), np.bool_)
+    _fit_order(model, order.copy(), fits)
+    features, parents = np.nonzero(fits.roles[: len(owners)] == PARENT)
+    is_parent[owners[features], owners[parents]] = True
+    np.fill_diagonal(is_parent, False)
+    return OrderFit(is_parent, np.bincount(owners, fits.costs[: len(owners)], size).astype(np.float64))
 
 
 def create_model(
@@ -79,33 +60,6 @@ def create_model(
     gains = 1 / np.sqrt(np.maximum(1 - squares.max(axis=1), MIN_RESIDUAL_VARIANCE))
     penalties = min_effect**2 + z_score**2 * variances * np.outer(gains, gains)
     return Model(starts, matrix + np.diag(ridges), penalties, ridges / 2)
-
-
-def list_optima(
-    model: Model, orders: Sequence[Indices], must_precede: NDArray[np.bool_], is_near_best: bool
-) -> list[Optimum]:
-    """Like `propose_order`, with the result of every order. The best is first."""
-    starts, matrix, penalties, *_ = model
-    is_ordered = must_precede | must_precede.T
-    owners = np.repeat(np.arange(len(starts) - 1), np.diff(starts))
-    least_cost, optima = math.inf, list[Optimum]()
-    for trial in map(np.copy, orders):
-        # A poor order needs many weak edges. Strong ones alone come close to the best at a tenth of the cost.
-        for factor in () if is_near_best else (4, 2):
-            coarse = model._replace(penalties=penalties + (factor * MIN_PROPOSED_EFFECT) ** 2)
-            _search_order(coarse, trial, is_ordered, owners, create_fits(model), 1)
-        trial_fits = create_fits(model)
-        _search_order(model, trial, is_ordered, owners, trial_fits, 1 if is_near_best else 3)
-        is_parent = np.zeros_like(must_precede)
-        features, parents = np.nonzero(trial_fits.roles[: len(matrix)] == PARENT)
-        is_parent[owners[features], owners[parents]] = True
-        np.fill_diagonal(is_parent, False)
-        position = len(optima)
-        if (cost := math.fsum(trial_fits.costs[: len(matrix)])) < least_cost - MIN_PROPOSED_EFFECT**2 / 4:
-            least_cost, position = cost, 0
-        costs = np.bincount(owners, trial_fits.costs[: len(matrix)], len(is_parent)).astype(np.float64)
-        optima.insert(position, Optimum(trial, is_parent, costs))
-    return optima
 
 
 @compile_subroutine
@@ -188,47 +142,6 @@ def fit_order(model: Model, order: Indices, fits: Fits) -> None:
 
 
 @compile_cached(error_model="numpy")
-def _search_order(
-    model: Model,
-    order: Indices,
-    is_ordered: NDArray[np.bool_],
-    owners: Indices,
-    fits: Fits,
-    max_idle_count: int,
-) -> None:
-    """`is_ordered` marks the pairs that may not swap. `owners` has the variable of each feature."""
-    model, order, is_ordered, fits = borrow_arrays((model, order, is_ordered, fits))
-    starts, size = model.starts, len(model.matrix)
+def _fit_order(model: Model, order: Indices, fits: Fits) -> None:
+    model, order, fits = borrow_arrays((model, order, fits))
     fit_order(model, order, fits)
-    least_gain, idle_count, changes = MIN_PROPOSED_EFFECT**2 / 4, 0, np.empty(len(order))
-    for sweep in range(_MAX_SWEEP_COUNT):
-        gain = 0.0
-        # Without a gain, a variable drifts as far as it can at no cost, which unblocks the moves of others.
-        for variable in (order[::-1] if sweep % 2 else order).copy():
-            position, barrier, first = 0, 0.0, starts[variable]
-            while order[position] != variable:
-                position += 1
-            for feature in range(first, starts[variable + 1]):
-                for other in range(size):
-                    if fits.roles[feature, other] == PARENT or (
-                        fits.roles[other, feature] == PARENT and owners[other] != variable
-                    ):
-                        barrier += _MAX_BARRIER * model.penalties[feature, other]
-                copy_fit(fits, feature, size + feature - first, True)
-            best_position, best_change, best_rank = position, 0.0, np.inf
-            for stop in (0, len(order) - 1):
-                if stop != position:
-                    found, change = move_variable(
-                        model, order, position, stop, barrier, is_ordered, fits, True, changes
-                    )
-                    for feature in range(first, starts[variable + 1]):
-                        copy_fit(fits, size + feature - first, feature, True)
-                    rank = change - least_gain * ((stop == 0) == (sweep % 2 == 0))
-                    if rank < best_rank:
-                        best_position, best_change, best_rank = found, change, rank
-            gain -= best_change
-            if best_position != position:
-                move_variable(model, order, position, best_position, np.inf, is_ordered, fits, False, changes)
-        idle_count = 0 if gain > MIN_PROPOSED_EFFECT**2 else idle_count + 1
-        if idle_count >= max_idle_count:
-            break

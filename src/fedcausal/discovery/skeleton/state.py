@@ -91,14 +91,6 @@ class PairTests:
         self.methods = np.zeros(shape, np.uint8)
         self.outcomes = create_outcomes(*shape)
 
-    def store_tests(
-        self, x: Indices, y: Indices, sets: Sets, outcomes: TestOutcomes, method: Method = Method.MOMENT
-    ) -> None:
-        """Each pair may occur once."""
-        pairs = order_pairs(x, y)
-        self.is_set[pairs], self.sets[pairs], self.methods[pairs] = True, sets, method
-        self.outcomes.store_rows(pairs, outcomes)
-
     def get_tests(self, x: Indices, y: Indices) -> tuple[Sets, TestOutcomes]:
         indices = np.ravel_multi_index(order_pairs(x, y), self.is_set.shape)
         sets = self.sets.reshape(self.is_set.size, -1).take(indices, axis=0)

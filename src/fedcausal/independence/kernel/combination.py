@@ -18,7 +18,7 @@ from fedcausal.independence.parameters import (
     SECOND_SITE_RATIO,
     VARIANCE_TOLERANCE,
 )
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import Records
 from fedcausal.numerics.arithmetic import convert_chi_square_to_z
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
 
@@ -73,38 +73,6 @@ def allocate_estimates(row_count: int, cell_count: int) -> Estimates:
         np.empty((row_count, 2, 4)),
         np.empty(row_count, np.int64),
     )
-
-
-def combine_effects(
-    effects: NDArray[np.float64],
-    variances: NDArray[np.float64],
-    noise_variances: NDArray[np.float64],
-    misfits: NDArray[np.float64],
-    record_counts: NDArray[np.float64],
-    site_indices: NDArray[np.integer],
-    main_cell_count: int,
-) -> tuple[np.void, Estimates, Shape]:
-    """Return the record for `effects`, of shape (stratum, cell), and the estimates that it comes from.
-
-    An absent cell has an infinite variance.
-    `variances` include `noise_variances`. Cells from `main_cell_count` on form the nonlinear group.
-    `misfits` has one value for each stratum, or for each stratum and group. `site_indices` ascend.
-    """
-    cell_count = effects.shape[1]
-    is_present = np.isfinite(variances)
-    rows = np.flatnonzero(is_present[:, :main_cell_count].any(axis=1))
-    estimates = allocate_estimates(len(rows), cell_count)
-    records, shape = np.zeros(1, RECORD_DTYPE), Shape(len(rows), main_cell_count, cell_count)
-    if len(rows):
-        estimates.effects[:] = np.where(is_present, effects, 0.0)[rows]
-        estimates.precisions[:] = 1 / variances[rows]
-        noise = np.where(is_present, noise_variances, 0.0)[rows]
-        estimates.noise_shares[:] = (noise * estimates.precisions).max(axis=1)
-        estimates.misfits[:] = misfits[rows].reshape(len(rows), -1)
-        estimates.record_counts[:] = record_counts[rows]
-        estimates.sites[:] = site_indices[rows]
-        write_record(estimates, shape, records, 0)
-    return records[0], estimates, shape
 
 
 @compile_kernel

@@ -12,12 +12,10 @@ from fedcausal.independence.moment.moments import ABSENT, Moments, SlotCounts
 from fedcausal.independence.parameters import (
     MIN_CURVED_CORRELATION,
     MIN_PROPOSED_EFFECT,
-    MIN_RESIDUAL_VARIANCE,
     NOTABLE_Z,
 )
 from fedcausal.numerics.kernels import compile_cached
-from fedcausal.numerics.matrices import find_ridges, multiply_matrices
-from fedcausal.numerics.randomness import assign_draw_keys, convert_to_normal, draw_keys, mix_key
+from fedcausal.numerics.matrices import multiply_matrices
 from fedcausal.protocol.tester import Correlations
 
 # Bounds the time that a variable with many levels adds to the order search.
@@ -37,14 +35,12 @@ class _Projection(NamedTuple):
 class CorrelationPool:
     """A variable's pooled features are the polynomials or level contrasts that others depend on most."""
 
-    def __init__(self, strata: Sequence[Moments], site_keys: Indices, slot_counts: SlotCounts) -> None:
-        """`site_keys` identifies the site of each stratum, whichever other sites the roster has."""
-        self._site_keys = site_keys
+    def __init__(self, strata: Sequence[Moments], slot_counts: SlotCounts) -> None:
+        self._strata = strata
         counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
         is_curved = counts > slot_counts.primary
         selections = _select_slots(strata, counts, is_curved)
-        self._project_strata(strata, selections)
-        starts, matrix, errors = self._average_strata(0)
+        starts, matrix, errors = self.average_strata(selections)
         is_primary = ~np.isin(np.arange(starts[-1]), starts[1:][is_curved] - 1)
         directions = []
         for variable in range(len(counts)):
@@ -56,45 +52,24 @@ class CorrelationPool:
                 found = _find_directions(matrix[rows], errors[rows], rows)
                 directions.append(np.zeros((len(found), counts[variable])))
                 directions[-1][:, selections[variable].argmax(axis=1)] = found
-        self._project_strata(strata, directions)
+        self.directions: list[Floats] = directions
 
-    def pool_correlations(self, replicate: int) -> Correlations:
-        """Entries from different records and sites can contradict each other, which a search would exploit.
+    def average_strata(self, directions: Sequence[Floats]) -> Correlations:
+        """`directions` has, for each variable, the loadings of its pooled features on its slots.
 
-        So the diagonal gets the least ridge that makes the matrix positive definite.
+        Entries from different records and sites can contradict each other, so the matrix can be indefinite.
         """
-        correlations = self._average_strata(replicate)
-        matrix = correlations.matrix
-        return correlations._replace(matrix=matrix + np.diag(find_ridges(matrix, MIN_RESIDUAL_VARIANCE)))
-
-    def _average_strata(self, replicate: int) -> Correlations:
-        """From replicate 1 on, sites get random weights, and the result gets a draw of its error."""
-        weights = np.ones(len(self._site_keys))
-        if replicate:
-            # A Bayesian bootstrap whose weights have mean 1 and variance 1, and are never 0.
-            weights = np.where(draw_keys(replicate, self._site_keys) % np.uint64(5) == 0, 3.0, 0.5)
-        sums = np.zeros((3, self._starts[-1], self._starts[-1]))
-        is_usable = np.zeros(self._starts[-1], np.bool_)
-        for projection, weight in zip(self._projections, weights, strict=True):
-            _add_stratum(projection, weight, sums)
-            is_usable[projection.features] = True
-        keys = assign_draw_keys(is_usable)
-        return Correlations(self._starts, *_divide_sums(sums, self._starts, keys, replicate))
-
-    def _project_strata(self, strata: Sequence[Moments], directions: Sequence[Floats]) -> None:
-        self._starts = np.append(0, np.cumsum([len(rows) for rows in directions]))
-        loadings = np.zeros((self._starts[-1], max(rows.shape[1] for rows in directions)))
-        for start, rows in zip(self._starts, directions, strict=False):
+        starts = np.append(0, np.cumsum([len(rows) for rows in directions]))
+        loadings = np.zeros((starts[-1], max(rows.shape[1] for rows in directions)))
+        for start, rows in zip(starts, directions, strict=False):
             loadings[start : start + len(rows), : rows.shape[1]] = rows
-        owners = np.repeat(np.arange(len(directions)), np.diff(self._starts))
-        self._projections = []
-        for moments in strata:
+        owners = np.repeat(np.arange(len(directions)), np.diff(starts))
+        sums = np.zeros((2, starts[-1], starts[-1]))
+        for moments in self._strata:
             features = np.flatnonzero(moments.positions[owners] != ABSENT)
-            self._projections.append(
-                _Projection(
-                    features, *_project(moments, moments.positions[owners[features]], loadings[features])
-                )
-            )
+            projection = _project(moments, moments.positions[owners[features]], loadings[features])
+            _add_stratum(_Projection(features, *projection), sums)
+        return Correlations(starts, *_divide_sums(sums, starts))
 
 
 def _select_slots(strata: Sequence[Moments], counts: Indices, is_curved: NDArray[np.bool_]) -> list[Floats]:
@@ -168,24 +143,21 @@ def _project(
 
 
 @compile_cached()
-def _add_stratum(projection: _Projection, weight: float, sums: Floats) -> None:
+def _add_stratum(projection: _Projection, sums: Floats) -> None:
     features, values, precisions = projection
     for i, row in enumerate(features):
         for j in range(i):
-            sums[0, row, features[j]] += weight * precisions[i, j] * values[i, j]
-            sums[1, row, features[j]] += weight * precisions[i, j]
-            sums[2, row, features[j]] += precisions[i, j]
+            sums[0, row, features[j]] += np.float64(precisions[i, j]) * values[i, j]
+            sums[1, row, features[j]] += precisions[i, j]
 
 
 @compile_cached(error_model="numpy")
-def _divide_sums(sums: Floats, starts: Indices, keys: Indices, replicate: int) -> tuple[Floats, Floats]:
+def _divide_sums(sums: Floats, starts: Indices) -> tuple[Floats, Floats]:
     matrix, errors = np.eye(sums.shape[1]), np.zeros(sums.shape[1:])
     for variable in range(len(starts) - 1):
         for i in range(starts[variable], starts[variable + 1]):
-            state = mix_key(mix_key(np.uint64(1), replicate), keys[i])
             for j in range(starts[variable]):
-                error = errors[i, j] = errors[j, i] = 1 / math.sqrt(sums[2, i, j])
+                error = errors[i, j] = errors[j, i] = 1 / math.sqrt(sums[1, i, j])
                 if error < np.inf:
-                    draw = convert_to_normal(mix_key(state, keys[j])) if replicate else 0.0
-                    matrix[i, j] = matrix[j, i] = sums[0, i, j] / sums[1, i, j] + error * draw
+                    matrix[i, j] = matrix[j, i] = sums[0, i, j] / sums[1, i, j]
     return matrix, errors

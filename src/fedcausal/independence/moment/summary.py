@@ -14,7 +14,7 @@ from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, add_outcome_scale, build_basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
-from fedcausal.independence.moment.moments import ABSENT, Moments
+from fedcausal.independence.moment.moments import ABSENT
 from fedcausal.independence.moment.omitted_shares import pool_omitted_shares
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
@@ -199,14 +199,6 @@ class Summary:
         return float(multiply(counts[:, 0, 0], np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1)))
 
 
-class _DirectionPool(CorrelationPool):
-    """Exposes the loadings of the pooled features, and pools others."""
-
-    def _project_strata(self, strata: Sequence[Moments], directions: Sequence[Floats]) -> None:
-        self.directions = list(directions)
-        super()._project_strata(strata, directions)
-
-
 def read_marginals(engine: "TestEngine", stratum_index: int) -> dict[int, Marginal]:
     """Return the marginals of the stratum's usable variables, by variable index."""
     dictionary, cohort = engine.roster.dictionary, engine.strata[stratum_index].cohort
@@ -240,20 +232,20 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
             marginals[variable].append(marginal)
     subgroup_shares = (applicable_counts + 1) / (pair_counts.sum(axis=0) + 1)
 
-    pool = _DirectionPool(engine.moments, np.arange(len(engine.moments)), engine.slot_counts)
-    order_correlations = _insert_shapes(pool._average_strata(0), pool.directions, learned, subgroup_shares)
+    pool = CorrelationPool(engine.moments, engine.slot_counts)
+    order_correlations = _insert_shapes(
+        pool.average_strata(pool.directions), pool.directions, learned, subgroup_shares
+    )
     # The slot of a categorical variable with two levels is its level 0. One with more keeps its directions.
     signs = [1 if item.type != "categorical" else -(len(item.levels) == 2) for item in dictionary.variables]
 
-    def pool_degrees(degrees: Sequence[int]) -> Correlations:
+    def list_directions(degrees: Sequence[int]) -> list[Floats]:
         rows = zip(signs, degrees, pool.directions, strict=True)
-        pool._project_strata(
-            engine.moments, [sign * np.eye(degree) if sign else found for sign, degree, found in rows]
-        )
-        return pool._average_strata(0)
+        return [sign * np.eye(degree) if sign else found for sign, degree, found in rows]
 
-    degrees = _select_degrees(pool_degrees(np.minimum(engine.slot_counts.target, TESTED_DEGREE).tolist()))
-    correlations = _insert_shapes(pool_degrees(degrees), pool.directions, learned, subgroup_shares)
+    tested_degrees = np.minimum(engine.slot_counts.target, TESTED_DEGREE).tolist()
+    directions = list_directions(_select_degrees(pool.average_strata(list_directions(tested_degrees))))
+    correlations = _insert_shapes(pool.average_strata(directions), directions, learned, subgroup_shares)
     order_matrix = repair_matrix(order_correlations.matrix, order_correlations.errors)
     level_shares = [counts / counts.sum() for counts in level_counts]
     omitted_shares = pool_omitted_shares(dictionary, engine.strata, engine.moments, engine.marginal_answers)
@@ -262,7 +254,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         build_basis(
             item,
             level_shares[index],
-            pool.directions[index],
+            directions[index],
             learned.get(index),
             item.name in engine.irregular_names or _is_curved(correlations, index),
         )._replace(omitted_share=float(omitted_shares[index]))
