@@ -16,7 +16,7 @@ from fedcausal.protocol.roster import NoisePlan, PlanRound, Roster, RosterCohort
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.queries.marginal.answer import Marginal, NoiseScales, encode_marginals
 from fedcausal.queries.moment.copies import encode_copies
-from fedcausal.queries.profile.answer import FREQUENCY_COUNT
+from fedcausal.queries.profile.answer import FREQUENCY_COUNTS
 from fedcausal.queries.registry import check_answer
 
 _RECORD_COUNT = 1_000_000
@@ -49,7 +49,7 @@ def _build_answer(query: Query) -> Arrays:
         return {
             "owners": np.zeros(0, np.int64),
             "ranges": np.zeros((0, 2)),
-            "coefficients": np.zeros((0, FREQUENCY_COUNT, count), np.float32),
+            "coefficients": np.zeros((0, FREQUENCY_COUNTS[0], count), np.float32),
             "observed_shares": np.zeros((0, count)),
             "units": np.ones(count),
             "noise_deviation": np.ones(1),

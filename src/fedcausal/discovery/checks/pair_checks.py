@@ -109,8 +109,12 @@ def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         test = evidence.tests[x, y]
         # Its inputs separate a derived variable without any measurement, so only the order can be wrong.
         is_exact = evidence.summary.is_fixed(y, test.key.given)
-        if test.verdict == Verdict.INDEPENDENT and not (
-            is_exact and evidence.orders.edge_shares[x, y] < parameters.MIN_LINK_SHARE
+        # A search with a higher minimum effect has declared the effects below that to be no edges.
+        is_notable = test.upper > evidence.tester.min_effect - parameters.MIN_EFFECT
+        if (
+            is_notable
+            and test.verdict == Verdict.INDEPENDENT
+            and not (is_exact and evidence.orders.edge_shares[x, y] < parameters.MIN_LINK_SHARE)
         ):
             yield Finding((x, y), UnresolvedReason.BOUND, (test.key,))
 
