@@ -51,6 +51,7 @@ class Tester:
             self.regressions |= usable
             self.rounds.append(list(usable))
             start += len(regressions)
+        self.min_effect = rule.limits.min_effect
         self._tests: dict[TestKey, Test] = {}
 
     def run_tests(self, keys: Sequence[TestKey]) -> list[Test]:
