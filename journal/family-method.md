@@ -7,12 +7,12 @@ At 120 variables, 12 sites and 3 million rows, it calls 37% to 58% of the clear 
 partial correlation of 0.05, and z over 10. The goal is 80%, within three limits: 1 in 1,000 `adjacent` edges false, 1% of the clear edges
 `separated`, and false `unresolved` pairs at most 15% of the true edges.
 
-`experiments/family_method/` is the replacement. **It meets that goal on both clinical generators, at that size only. It is not ready to replace the rules:** it
-makes false claims on hard cases that 0.6.0 passes, and misses the goals for `registry` and discrete networks. [Failures](#failures) has the causes.
+The family method replaced those rules in release 0.8.0. **This file records its prototype:** the design, the options, and the results and failures at that time.
+[Planned search](planned-search.md) has how it entered the product, `docs/method.md` and `docs/search.md` describe it as it is now, and `docs/accuracy.md` has its current figures.
+This command scores the product's search, with and without each check:
 
 ```sh
-python -m experiments.family_method development held_out --seeds 101 102 103 104 105 --size medium --ablate
-pytest -p experiments.family_method.accuracy_plugin --runxfail tests/accuracy
+python -m experiments.family_method development --seeds 1 2 3 --size medium --ablate
 ```
 
 ## Method
@@ -172,21 +172,3 @@ The causes of the first three classes were read from the tests of failing pairs.
 or were rare pairs whose linear correlation exceeds the logistic test's scale.
 
 **Small studies miss the limit on separations** (1.6% and 1.7%). On tuning seeds most of those pairs involve a panel or a subgroup, whose tests have a standard error of 0.02 to 0.05.
-
-## Steps to land it
-
-1. **Close the failures above,** or keep the matching rules of `checks/omissions.py` and `checks/interactions.py` as checks, until the plugin run has no new false claim.
-2. **Build the profile as a `QueryKind`,** with integer sums, the keyed sampler, the count gate, a test on neighbouring cohorts and a review. `profile_release.py` is an emulation.
-3. **Move** `statistic`, `verdicts`, `terms` and `tester` to `independence/family/`; `summary`, `matrix_repair`, `profiles`, `bases` and `surrogate` to
-   `independence/moment/`; `plan`, `families`, `start_values`, `parents`, `alternatives`, `evidence`, `search` and `skeleton` to `discovery/skeleton/`; `orders` to `discovery/order/`;
-   and `checks` to `discovery/checks/`. Give `CorrelationPool` a public method in place of `_DirectionPool`.
-4. **Make it reproducible bit for bit.** It calls LAPACK (`solve`, `inv`, `eigh`, `svd`, `qr`), SciPy's `brentq`, and `cos` and `log`. `verify` needs `numerics/` routines for the statistic, and for the plan if it derives that again.
-5. **Split `Tester.ask_round`** into building a `FamilyQuery`, which the coordinator commits with its `Regression`s, and loading answers. A search on another roster reads the
-   committed plan, and repeats only `select_parents` and `decide_skeleton`. `FamilyFit` also reads the `Summary`, so the plan must pin its bases.
-6. **Store family tests** in `DecidedTests`: `TestKey` of graph.json needs a method `family` with the regression's index. `explain` has each site's part in `Estimate.site_effects`.
-   `report.py` needs a sentence for `INCONCLUSIVE`, and new ones for the five reused codes.
-7. **Wire the settings** that the experiment ignores: `variables`, `max_depth`, `thresholds`, forbidden edges and `iod`. Add `site_specific`, and several cohorts at one site in `run.py`.
-8. **Delete** `checks/{withdrawals,omissions,interactions,colliders,audit}.py`, `skeleton/{candidates,parents,separators,subsets}.py`, the rivals and replicates of the skeleton,
-   `row_level/regressions.py`, `queries/regression/` except the products that the family pass uses, and `moment/{path_shares,polynomials,shapes}.py`. Then rewrite `docs/method.md` and `docs/search.md` from [Method](#method).
-9. **Shrink the plan.** At 300 variables and 40 sites, the coordinator took 19 s on one core after the order sampling, but the plan had 476 and 804 families of 24 terms.
-   [The family pass](family-queries.md) needs minutes for that at 50 million rows. Repair only the families that changed, and drop the curves from challenges of strong edges.

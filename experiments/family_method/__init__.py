@@ -1,1 +1,1 @@
-"""The skeleton from family regressions. journal/family-method.md has the design and its measurements."""
+"""Measures the checks and constants of the search. See journal/family-method.md."""

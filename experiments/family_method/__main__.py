@@ -1,9 +1,9 @@
-"""Finds the skeleton of studies with the family method, and scores it.
+"""Searches studies with the pooled reference, and scores the graphs, also without each check.
 
 python -m experiments.family_method STUDY... [--seeds 1 2 3] [--size medium] [--tiers] [--ablate] [--details]
 
 A STUDY is a study directory, a clinical generator ("development" or "held_out"), or a scenario of `fedcausal
-simulate`. A seed selects the noise and, unless STUDY is a directory, the study. The graphs have no marks.
+simulate`. A seed selects the noise and, unless STUDY is a directory, the study.
 """
 
 import argparse

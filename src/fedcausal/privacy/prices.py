@@ -17,8 +17,6 @@ _MAX_EXPORT_FLOOR_SHARE = 0.625
 # In epochs. The default is the shortest at which the record count times the export's rho reaches the minimum.
 REFRESH_INTERVALS = (1, 2, 4)
 _MIN_RECORD_RHO_PRODUCT = 25_000
-# The default `export_rho` of `fedcausal run`.
-ONE_OFF_EXPORT_RHO = 0.125
 # A steward can raise `min_record_count`, but never lower it below this value.
 MIN_RECORD_COUNT = 10
 # A budget is positive. This one covers no answer.

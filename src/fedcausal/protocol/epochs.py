@@ -22,6 +22,8 @@ QUERY_ROUNDS = SUMMARY_ROUNDS + PLAN_ROUNDS
 # An epoch has one floor. Fits have a fixed part of it, so that they never change the price of an export.
 EPOCH_FIT_FLOOR_SHARE = 0.1
 EPOCH_EXPORT_FLOOR_SHARE = 1 - EPOCH_FIT_FLOOR_SHARE
+# The default `export_rho` of `fedcausal run`.
+ONE_OFF_EXPORT_RHO = 0.125
 
 EPOCHS_PER_YEAR = 4
 # The days of each month on which a site counts its waiting additions. They are at most 11 days apart.

@@ -20,12 +20,11 @@ from fedcausal.ingest.table import CachedTable, CohortTable, MemoryTable
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.privacy.prices import ONE_OFF_EXPORT_RHO
 from fedcausal.protocol import plans
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays
-from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, ONE_OFF_EXPORT_RHO, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.plans import RoundContent

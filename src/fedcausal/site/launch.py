@@ -7,8 +7,9 @@ import argparse
 import sys
 from pathlib import Path
 
-from fedcausal.privacy.prices import ONE_OFF_EXPORT_RHO, BudgetOptions
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.dictionary_file import read_dictionary
+from fedcausal.protocol.epochs import ONE_OFF_EXPORT_RHO
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.site.lifecycle.enrolment import approve_study
 from fedcausal.site.lifecycle.state import Approval
