@@ -136,3 +136,12 @@ def test_site_that_never_answers_times_out(behaviour, max_duration):
         if behaviour == "offers":
             queue.record_new_offer(now)
     assert queue.check_overdue(waiting_since=0, timeout=20, now=max_duration)
+
+
+def test_pause_does_not_blame_a_site_that_withdrew_before_the_submission(cluster, create_site):
+    withdrawn, failing = create_site(), create_site()
+    withdrawn.send_offer("withdrawn")
+    failing.choose_action = lambda batch: "site_error"
+    failing.start()
+    status = cluster.wait_for_state(cluster.submit_search(), "paused")
+    assert [site.name for site in status.excluded_sites] == [failing.name]

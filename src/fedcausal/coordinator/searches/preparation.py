@@ -130,9 +130,10 @@ class Preparation:
         return self._dictionaries[key]
 
     def _list_unavailable_sites(self, assessment: Assessment) -> list[ExcludedSite]:
-        """A site that was revoked before the submission is no cause of a pause. Only the graph names it."""
+        """A site that left before the submission is no cause of a pause, unless no site counts."""
         baseline = self._store.state.get_search(self._search_id).baseline
-        return [site for site in assessment.excluded if site.reason != "revoked" or site.name in baseline]
+        hidden = ("revoked", "withdrawn") if baseline else ("revoked",)
+        return [site for site in assessment.excluded if site.reason not in hidden or site.name in baseline]
 
 
 def _can_replace(in_service: Dictionary, newest: Dictionary, settings: SearchSettings) -> bool:
