@@ -181,7 +181,7 @@ class Client:
     def estimate_search(
         self, settings: SearchSettings | None = None, changes_official: bool = False, **overrides: Any
     ) -> api.SearchEstimate:
-        """Return the most that `submit_search` can cost, and what remains of each site's quotas."""
+        """Return the most that `submit_search` can cost, and what remains of each site's budget."""
         settings = override_settings(settings or SearchSettings(), **overrides)
         return self._call(api.ESTIMATE_SEARCH, api.build_search_request(settings, "", changes_official))
 

@@ -396,7 +396,7 @@ SUBMIT_SEARCH: Endpoint[SearchSettings, SearchStatus] = Endpoint(
     "PUT", "/v1/searches/{search_id}", "Submit a search under a new id", SearchRequest, SearchStatus
 )
 ESTIMATE_SEARCH: Endpoint[SearchSettings, SearchEstimate] = Endpoint(
-    "POST", "/v1/search-estimates", "Bound a search's cost, and get the quotas", SearchRequest, SearchEstimate
+    "POST", "/v1/search-estimates", "Get a search's cost and the budgets", SearchRequest, SearchEstimate
 )
 LIST_OFFICIAL_SETTINGS: Endpoint[None, list[OfficialSettings]] = Endpoint(
     "GET", "/v1/official-settings", "List the official settings, newest first", None, list[OfficialSettings]

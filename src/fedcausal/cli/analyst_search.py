@@ -35,7 +35,7 @@ def submit_search(
     name: Annotated[str, typer.Option(help="A description that lists of searches show.")] = "",
     changes_official: ChangeOfficialOption = False,
     is_dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="Only show the most that it can cost, and each site's quotas.")
+        bool, typer.Option("--dry-run", help="Only show the most that it can cost, and each site's budget.")
     ] = False,
     wait: Annotated[bool, typer.Option(help="Show progress until the graph is published.")] = True,
     output_directory: Annotated[
