@@ -63,11 +63,14 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
 
 
 def _is_mediator(evidence: Evidence, parent: int, pair: Pair) -> bool:
-    """Return whether `parent` separates one of its own causes from the pair's later variable.
+    """Return whether `parent` separates one of its own causes from the pair's later variable, or acts on
+    it through a strong product.
 
     If the two only shared a hidden cause, conditioning on `parent` would connect them instead.
     """
     y = pair[1]
+    if (parent, y) in evidence.omitted_terms.partners:
+        return True
     for cause in sorted(evidence.parents.get(parent, frozenset()) - evidence.parents[y]):
         test = evidence.tests[cause, y]
         if test.verdict == Verdict.INDEPENDENT and parent in test.key.given:
@@ -157,13 +160,22 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 
 def check_block_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
-    """The curves of a main input can imitate a derived variable, up to a rest within their lack of fit."""
+    """The curves of a main input can imitate a derived variable, and a flag can imitate a steep curve."""
     for derived, main_input in evidence.summary.main_inputs.items():
         for y in evidence.order[evidence.order.index(derived) + 1 :]:
             test, challenges = evidence.tests[derived, y], evidence.open_challenges.get((main_input, y), ())
             is_excused = (
                 test.verdict == Verdict.INDEPENDENT and abs(test.effect) > parameters.CANDIDATE_Z * test.error
             )
+            if evidence.summary.is_binary(derived) and test.verdict == Verdict.DEPENDENT:
+                keys = [
+                    item.key
+                    for item in evidence.open_challenges.get((derived, y), ())
+                    if main_input in item.key.given - test.key.given
+                ]
+                if keys and not evidence.is_input_excluded(derived, main_input, y):
+                    key = evidence.tests[main_input, y].key
+                    yield Finding((main_input, y), UnresolvedReason.SUBSTITUTE, (key, *keys), derived)
             if is_excused and (keys := [item.key for item in challenges if derived in item.key.given]):
                 yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), main_input)
 

@@ -194,7 +194,7 @@ def _is_dense(is_parent: Flags, causes: tuple[int, int], effects: list[int]) -> 
 
 
 def _find_factor_members(
-    correlations: Correlations, is_parent: Flags, causes: tuple[int, int], effects: list[int]
+    correlations: Correlations, is_parent: Flags, causes: tuple[int, ...], effects: list[int]
 ) -> list[int]:
     """Return those of `effects` that load on a common factor given `causes`, if one factor fits them."""
     starts, matrix, errors = correlations
@@ -205,6 +205,12 @@ def _find_factor_members(
     is_pair = ~np.eye(len(effects), dtype=np.bool_)
     partials = covariances / np.outer(deviations, deviations) * is_pair
     loadings = _fit_loadings(partials)
+    if np.abs(loadings).max() > _MAX_LOADING and len(effects) > 2:
+        # That variable is the factor itself: a third cause.
+        cause = effects[int(np.abs(loadings).argmax())]
+        return _find_factor_members(
+            correlations, is_parent, (*causes, cause), [item for item in effects if item != cause]
+        )
     fitted = np.outer(loadings, loadings)
     tolerances = _FIT_Z * errors[np.ix_(starts[effects], starts[effects])] / np.outer(deviations, deviations)
     is_member = np.abs(loadings) > _MIN_LOADING

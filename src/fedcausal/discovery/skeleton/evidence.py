@@ -15,6 +15,7 @@ from fedcausal.discovery.skeleton.measured_sets import find_measured_sets
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
+from fedcausal.discovery.skeleton.reversals import can_doubt
 from fedcausal.discovery.skeleton.rivals import remove_refuted_rivals
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
@@ -171,8 +172,7 @@ class Evidence:
             # These families have the earlier variable as their response.
             if (x, y) in self.tests and self.tests[x, y].verdict != Verdict.INDEPENDENT:
                 for test in tests:
-                    is_precise = abs(self.tests[x, y].effect) > parameters.MIN_CHALLENGE_Z * test.error
-                    if is_precise and not _shows_dependence(test):
+                    if can_doubt(self.summary, self.tests[x, y], test) and not _shows_dependence(test):
                         challenges[x, y].append(test)
         return dict(challenges)
 
@@ -199,7 +199,10 @@ class Evidence:
         """
         test, is_flag = self.tests[self.sort_pair(variable, y)], self.summary.is_binary(derived)
         share = parameters.MAX_FLAG_INPUT_SHARE if is_flag else parameters.MAX_INPUT_SHARE
-        is_small = test.upper - test.lack_of_fit < share * abs(self.tests[derived, y].effect)
+        edge = self.tests[derived, y]
+        is_small = test.upper - test.lack_of_fit < share * (
+            abs(edge.effect) - parameters.PRECISION_Z * edge.error
+        )
         return is_small and test.verdict == Verdict.INDEPENDENT and derived in test.key.given
 
     def _are_inputs_excluded(self, challenge: Test) -> bool:

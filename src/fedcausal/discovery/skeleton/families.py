@@ -133,11 +133,13 @@ def build_family(
 
 
 def _rank_term(summary: Summary, term: Term) -> tuple[int, int]:
-    """A family with too many terms keeps the main features, then the products, then the low degrees."""
+    """A family with too many terms keeps main features and contrasts, then products, then low degrees."""
     position = max(feature.position for feature in term)
     if len(term) > 1:
         return (2, 0) if position else (1, 0)
-    degree = position - summary.bases[term[0].variable].main_count + 2
+    if (basis := summary.bases[term[0].variable]).is_irregular:
+        return 0, position
+    degree = position - basis.main_count + 2
     return (0, position) if degree < 2 else (2, degree - 2)
 
 

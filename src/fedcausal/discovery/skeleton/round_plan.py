@@ -9,12 +9,12 @@ import numpy as np
 
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
+from fedcausal.discovery.skeleton.reversals import needs_reversal
 from fedcausal.discovery.skeleton.term_budget import select_regressions
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test, TestKey, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.protocol.tester import Verdict
 
 # The value of a test that repeats an independence.
@@ -141,25 +141,10 @@ def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
             test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
             and evidence.neighbourhoods.is_linked[x, y]
         )
-        if is_open and not evidence.knowledge.is_required[x, y] and _needs_reversal(summary, test):
+        if is_open and not evidence.knowledge.is_required[x, y] and needs_reversal(summary, test):
             reverse = test._replace(key=TestKey(y, x, test.key.given), positions=(0, 0))
             values |= dict.fromkeys(plan_regressions(summary, x, test.key.given | {y}, {y: reverse}), 1.0)
     return values
-
-
-def _needs_reversal(summary: Summary, test: Test) -> bool:
-    """`x` has person-time, or the curvature of its risk in the shared causes could explain the effect."""
-    (x, y, given, _), (starts, matrix, _) = test.key, summary.correlations
-    if {x, y} & summary.inputs.keys() or summary.has_follow_up(y):
-        return False
-    if summary.has_follow_up(x):
-        return True
-    if not summary.is_binary(x) or summary.is_binary(y) or len(given) < 3:
-        return False
-    partials = compute_covariances(matrix, starts[[x, y]].tolist(), summary.list_rows(sorted(given)))
-    shared = matrix[starts[x], starts[y]] - partials[0, 1]
-    # The squares of two linear predictors have twice the square of their covariance.
-    return bool(abs(test.effect) < shared**2 * abs(1 - 2 * summary.prevalences[x]) / summary.deviations[x])
 
 
 def _rate_challenge(test: Test) -> float:

@@ -27,6 +27,8 @@ from fedcausal.queries.family.answer import FamilySums
 
 # A site damps more than the pool does, because its slopes are already near the pooled ones.
 _SITE_DAMPING = 1.5
+# A fit with this share of the noise factors has a quarter of the damping.
+_CHECK_DAMPING = 0.7
 # A term's information is about within this share of that of a feature with variance 1.
 _VARIANCE_TOLERANCE = 0.3
 
@@ -202,6 +204,11 @@ class FamilyFit:
                 compute_scores(residualize(pool, self.family.coefficients, tested, indices), indices)[0]
                 - scores
             )
+        # Collinear terms leave small scores even where the damping withholds much of their step.
+        less_damped = residualize(
+            pool._replace(factors=_CHECK_DAMPING * pool.factors), self.family.coefficients, tested, adjusted
+        )
+        misfits += np.abs(compute_scores(less_damped, adjusted)[0] - scores)
         weights[adjusted, -1] -= steps
         misfits += measure_damping_bias(pool, adjusted, residuals, weights[:, -1])
         variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
