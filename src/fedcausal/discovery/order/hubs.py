@@ -205,12 +205,13 @@ def _find_factor_members(
     is_pair = ~np.eye(len(effects), dtype=np.bool_)
     partials = covariances / np.outer(deviations, deviations) * is_pair
     loadings = _fit_loadings(partials)
-    if np.abs(loadings).max() > _MAX_LOADING and len(effects) > 2:
+    best = int(np.abs(loadings).argmax())
+    is_other = is_pair & (np.arange(len(effects)) != best) & (np.arange(len(effects)) != best)[:, None]
+    remainders = (partials - np.outer(partials[best], partials[best]))[is_other]
+    if len(remainders) and np.median(np.abs(remainders)) < _FIT_SHARE * np.median(np.abs(partials[is_other])):
         # That variable is the factor itself: a third cause.
-        cause = effects[int(np.abs(loadings).argmax())]
-        return _find_factor_members(
-            correlations, is_parent, (*causes, cause), [item for item in effects if item != cause]
-        )
+        others = effects[:best] + effects[best + 1 :]
+        return _find_factor_members(correlations, is_parent, (*causes, effects[best]), others)
     fitted = np.outer(loadings, loadings)
     tolerances = _FIT_Z * errors[np.ix_(starts[effects], starts[effects])] / np.outer(deviations, deviations)
     is_member = np.abs(loadings) > _MIN_LOADING
