@@ -25,6 +25,8 @@ _CURVATURE_SHARE = 0.5
 _OMITTED_DEGREE_RATIO = 3.0
 # The prior deviation of what one term adds to the predictor in the last step.
 _TYPICAL_STEP = 0.05
+# A squared step of this many variances is not taken for noise.
+_LARGE_STEP_RATIO = 4.0
 _MAX_VARIANCE_INFLATION = 50.0
 # A larger change of the predictor leaves an error that this allowance may not cover.
 MAX_REMAINING_STEP = 0.8
@@ -142,7 +144,7 @@ def shrink_step(solution: Solution, deviations: Array) -> Array:
     factors = np.sqrt(pooled.variances[is_known] / covariances.diagonal())
     dispersion = np.median([item.dispersion for item in solution.equations])
     priors = dispersion * deviations**2 / solution.mean_products.diagonal().clip(1e-300)
-    priors = np.maximum(priors, pooled.means**2 - 4 * pooled.variances)[is_known]
+    priors = np.maximum(priors, pooled.means**2 - _LARGE_STEP_RATIO * pooled.variances)[is_known]
     step = np.zeros(len(is_known))
     step[is_known] = priors * np.linalg.solve(
         covariances * np.outer(factors, factors) + np.diag(priors), pooled.means[is_known]
@@ -180,15 +182,16 @@ def list_estimates(
     """
     sizes, steps = np.array([contrast.size for contrast in estimand.contrasts]), solution.steps
     true_step, between_variances = estimate_true_step(solution)
+    true_squares = np.maximum(true_step**2, solution.pooled.means**2 - solution.pooled.variances)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
     (correction, omitted_confounding), estimates = _extrapolate_polynomials(terms, items, solution), []
     for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
         weights = build_contrast_weights(item.cohort, len(true_step))
         # The error of the information multiplies the step.
         sensitivities = weights @ steps.inverses[row]
-        shared_errors = steps.shared_variances[row] @ true_step**2
+        shared_errors = steps.shared_variances[row] @ true_squares
         own_squares = steps.steps[row] ** 2 - steps.covariances[row].diagonal()
-        squares = np.maximum(true_step**2 + between_variances, own_squares * weights.any(axis=0))
+        squares = np.maximum(true_squares + between_variances, own_squares * weights.any(axis=0))
         own_errors = steps.information_variances[row] @ squares - shared_errors
         biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
         if is_ratio(estimand.measure):
