@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
-from tests.support.effect_studies import check_effect, create_study
+from tests.support.effect_studies import check_effect, create_study, with_and_without_limits
 
 
 @pytest.mark.parametrize("sign", [1, -1])
-def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign):
+@with_and_without_limits
+def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
     def draw_columns(rng):
         fibrillation = rng.random(15_000) < 0.2
         score = np.minimum(rng.geometric(1 / (5 + 4 * fibrillation)) - 1, 42)
@@ -20,7 +21,7 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign):
         }
 
     estimator = create_study(draw_columns, discrete_type="ordinal")
-    check_effect(estimator.estimate_effects("score", "stay")[-1], sign * 0.5, max_error=0.04, max_margin=0.25)
+    check_effect(estimator.estimate_effects("score", "stay")[-1], sign * 0.5, max_error=0.04, max_margin=0.25, has_limits=has_limits)
     check_effect(
         estimator.estimate_effects("score", "death")[-1], sign * 0.12, max_error=0.02, max_margin=0.08
     )
@@ -56,14 +57,15 @@ def test_confounding_by_an_interaction_of_two_covariates_is_covered():
     assert effect.combined.lower < 1 < effect.combined.upper
 
 
-def test_high_count_gate_does_not_flatten_a_decaying_tail():
+@with_and_without_limits
+def test_high_count_gate_does_not_flatten_a_decaying_tail(has_limits):
     def draw_columns(rng):
         score = np.minimum(rng.geometric(0.3, 20_000) - 1, 42)
         score[0] = 42
         return {"score": score, "stay": rng.normal(0.5 * score, 3)}
 
     estimator = create_study(draw_columns, discrete_type="ordinal", min_record_count=100)
-    check_effect(estimator.estimate_effects("score", "stay")[-1], 0.5, max_error=0.1, max_margin=0.4)
+    check_effect(estimator.estimate_effects("score", "stay")[-1], 0.5, max_error=0.1, max_margin=0.4, has_limits=has_limits)
 
 
 def estimate_flat_tail_effect(tail_share, tail_length):

@@ -1,102 +1,153 @@
-"""Fitted effects through the real family release and mechanism."""
+"""The planning and the rounds of a fit, through the real family release and mechanism."""
 
 import math
 from dataclasses import replace
 from functools import cache
 
+import msgspec
 import numpy as np
 import pytest
-from experiments.fitted_effects.fit import FitRefusedError, FitSettings, fit_effect
-from experiments.fitted_effects.newton_step import compute_site_steps, pool_estimates
-from experiments.fitted_effects.sites import FitSite
-from experiments.fitted_effects.studies import Case, build_family, fit_exact_meta_analysis, generate_study
+from msgspec.structs import astuple
 
-from fedcausal.effects.meta_analysis import Estimates, combine_sites
-from fedcausal.protocol.epochs import Price
-from fedcausal.queries.family.allocation import Tuning
+from benchmarks.fitted_effects.studies import QUESTION, Case, fit_exact_meta_analysis, generate_study
+from fedcausal.effects import equations
+from fedcausal.effects.fit import advance_fit, read_answers, run_fit, start_fit
+from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
+from fedcausal.effects.planning import TARGET_WIDTH_RATIO, plan_fits, prepare_fits
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError
+from fedcausal.queries.family.answer import decode_family_answer
+from tests.support.effect_studies import ALLOWANCE
 
-PRICE = Price(0.02, 0.1)
 CASE = Case(1, outcome_share=0.1, site_count=8, row_count=200_000)
 get_study = cache(generate_study)
+
+
+def build_budgets(consortium, **remaining_shares):
+    return {
+        site.name: FitBudget(ALLOWANCE, ALLOWANCE.scale_by(remaining_shares.get(site.name, 1)))
+        for site in consortium.roster.sites
+    }
+
+
+@cache
+def get_fit(share=1.0):
+    consortium, _ = get_study(CASE)
+    return run_fit(plan_fits(consortium, [QUESTION], build_budgets(consortium), share)[0], consortium.source)
 
 
 @pytest.mark.parametrize(
     ("link", "setting"),
     [
-        *(
-            ("logit", setting)
-            for setting in ("null", "interaction", "subgroup", "missing", "site_confounding")
-        ),
+        *(("logit", item) for item in ("null", "interaction", "subgroup", "missing", "site_confounding")),
         ("identity", "interaction"),
         ("log", "null"),
+        ("log", "plain"),
     ],
 )
 def test_interval_covers_the_meta_analysis_of_statsmodels_fits(link, setting):
     case = replace(CASE, link=link, setting=setting)
-    sites, totals = generate_study(case)
-    effect, expected = fit_effect(sites, build_family(case), PRICE), fit_exact_meta_analysis(case, totals)
-    assert abs(effect.estimate - expected.mean) < effect.margin
-    assert effect.site_count == case.site_count
-    assert link == "log" or effect.margin < 2.5 * expected.margin
+    consortium, totals = generate_study(case)
+    [plan] = plan_fits(consortium, [QUESTION], build_budgets(consortium), 1.0)
+    [effect], expected = run_fit(plan, consortium.source).result.effects, fit_exact_meta_analysis(case, totals)
+    _, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
+    assert lower < expected.mean < upper and len(effect.sites) == case.site_count
+    assert (upper - lower) / 2 < 2.5 * expected.margin
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the coefficient floor assumes a fitted count of 4"
+def test_rounds_cost_exactly_the_price_and_repeat_exactly():
+    fit = get_fit(0.5)
+    prices = [astuple(item.list_keys(fit.plan)[0].query.price) for item in fit.rounds]
+    assert np.sum(prices, axis=0) == pytest.approx(astuple(ALLOWANCE.scale_by(0.5)))
+    assert run_fit(fit.plan, get_study(CASE)[0].source) == fit == decode_fit(encode_fit(fit))
+
+
+def test_default_share_is_the_least_that_reaches_the_width():
+    consortium, _ = get_study(replace(CASE, outcome_share=0.5))
+    budgets = build_budgets(consortium)
+    [plan] = plan_fits(consortium, [QUESTION], budgets)
+    [cheaper] = plan_fits(consortium, [QUESTION], budgets, 0.8 * plan.share)
+    assert plan.share < 1 and plan.predicted_width_ratio <= TARGET_WIDTH_RATIO < cheaper.predicted_width_ratio
+    _, lower, upper = astuple(run_fit(plan, consortium.source).result.effects[0].combined)
+    assert math.log(upper / lower) / 2 == pytest.approx(plan.predicted_margin, rel=0.4)
+
+
+def test_several_questions_share_one_allowance():
+    consortium, _ = get_study(CASE)
+    questions = [QUESTION, EffectQuestion("disease", "outcome", ("age",)), EffectQuestion("male", "outcome")]
+    assert 0.999 < sum(plan.share for plan in plan_fits(consortium, questions, build_budgets(consortium))) <= 1
+
+
+def test_sites_that_cannot_pay_are_left_out_or_refuse_the_fit():
+    consortium, _ = get_study(CASE)
+    [plan] = plan_fits(consortium, [QUESTION], build_budgets(consortium, site_00=0.1), 0.5)
+    assert [(item.site, item.reason) for item in plan.absent_sites] == [("site_00", "over_budget")]
+    with pytest.raises(EffectRefusedError, match=r"more than remains at site_00 and site_01; --share 0\.3 buys"):
+        plan_fits(consortium, [QUESTION], build_budgets(consortium, site_00=0.1, site_01=0.3), 0.5)
+    with pytest.raises(EffectRefusedError, match="no longer offered for fits; run a new search"):
+        plan_fits(consortium, [QUESTION], dict(list(build_budgets(consortium).items())[2:]))
+
+
+def test_stored_fit_is_reused_unless_a_larger_share_is_asked_for():
+    consortium, stored = get_study(CASE)[0], get_fit(0.5)
+    budgets = build_budgets(consortium)
+    for share in (None, 0.2, 0.5):
+        assert prepare_fits(consortium, [QUESTION], budgets, [stored], share) == [stored]
+    [fit] = prepare_fits(consortium, [QUESTION], budgets, [stored], 0.8)
+    assert fit.result is None and fit.plan.share == 0.8 and fit.plan.fit_id != stored.plan.fit_id
+
+
+def test_fit_applies_only_while_its_cohorts_are_in_the_roster_and_none_is_withheld():
+    roster, plan = get_study(CASE)[0].roster, get_fit().plan
+    assert plan.applies_to(roster) and not plan.applies_to(roster, ["site_03"])
+    assert not plan.applies_to(msgspec.structs.replace(roster, sites=roster.sites[1:]))
+
+
+@pytest.mark.parametrize(
+    ("changes", "share", "cause"),
+    [
+        ({"outcome_share": 0.001, "row_count": 20_000}, None, "holds enough records of outcome"),
+        ({"outcome_share": 0.02, "row_count": 60_000}, 0.01, "would reach a factor of .* nothing was charged"),
+        ({"outcome_share": 0.5, "row_count": 3000}, 0.1, "count gate; nothing was charged"),
+    ],
 )
-def test_rate_ratio_is_as_precise_as_an_odds_ratio():
-    case = replace(CASE, link="log")
-    sites, totals = generate_study(case)
-    assert (
-        fit_effect(sites, build_family(case), PRICE).margin
-        < 2.5 * fit_exact_meta_analysis(case, totals).margin
-    )
-
-
-def test_rounds_cost_exactly_the_price_and_repeat_exactly(monkeypatch):
-    sites, _ = get_study(CASE)
-    expected, prices, answer_round = fit_effect(sites, build_family(CASE), PRICE), [], FitSite.answer_round
-
-    def record_price(site, family, price, tuning):
-        if site is sites[0]:
-            prices.append((price.rho, price.floor_share))
-        return answer_round(site, family, price, tuning)
-
-    monkeypatch.setattr(FitSite, "answer_round", record_price)
-    assert fit_effect(sites, build_family(CASE), PRICE) == expected
-    assert len(prices) == 4
-    assert np.sum(prices, axis=0) == pytest.approx([PRICE.rho, PRICE.floor_share])
-
-
-def test_predicted_variance_ignores_the_noise_on_the_sites_own_sums():
-    sites, _ = get_study(CASE)
-    results = []
-    for secret in (b"first", b"second"):
-        own_sites = [replace(sites[0], secret=secret), *sites[1:]]
-        answers = [site.answer_round(build_family(CASE), PRICE, Tuning()) for site in own_sites]
-        scales = np.array([item.scales for item in answers])
-        results.append(compute_site_steps([item.sums for item in answers], scales, 1.0))
-    first, second = results
-    assert (first.variances[0] != second.variances[0]).all()
-    assert (first.predicted_variances[0] == second.predicted_variances[0]).all()
-
-
-def test_pooling_equals_the_products_meta_analysis_if_the_prediction_is_exact():
-    generator = np.random.default_rng(0)
-    values, variances = generator.normal(size=9), generator.uniform(0.1, 0.5, 9)
-    expected = combine_sites(Estimates(values, variances, np.zeros(9)))
-    assert pool_estimates(values, variances, variances)[:2] == pytest.approx(expected[:2])
+def test_hopeless_fit_is_refused_before_any_query(changes, share, cause):
+    consortium, _ = generate_study(replace(CASE, site_count=2, **changes))
+    with pytest.raises(EffectRefusedError, match=cause):
+        plan_fits(consortium, [QUESTION], build_budgets(consortium), share)
+    assert not any(hasattr(query, "price") for bodies in consortium.source.bodies.values() for query in bodies)
 
 
 def test_fit_that_has_not_converged_is_refused():
-    case = replace(CASE, effect=1.5)
-    sites, _ = generate_study(case)
-    unchecked = fit_effect(sites, build_family(case), PRICE, FitSettings((1.0,), max_step_error=math.inf))
-    assert abs(unchecked.estimate - case.effect) > 2 * unchecked.margin
-    with pytest.raises(FitRefusedError, match="did not converge"):
-        fit_effect(sites, build_family(case), PRICE, FitSettings((1.0,)))
+    consortium, _ = generate_study(replace(CASE, effect=2.5, site_count=3))
+    fit = start_fit(plan_fits(consortium, [QUESTION], build_budgets(consortium), 1.0)[0])
+    fit = msgspec.structs.replace(fit, rounds=(msgspec.structs.replace(fit.rounds[0], share=1.0, is_last=True),))
+    result = advance_fit(fit, read_answers(fit.plan, fit.rounds[0], range(3), consortium.source)).result
+    assert not result.effects and "did not converge" in result.refusal
 
 
-def test_outcome_under_the_count_gate_is_refused():
-    case = replace(CASE, outcome_share=0.001, row_count=20_000)
-    with pytest.raises(FitRefusedError, match="0 sites released"):
-        fit_effect(generate_study(case)[0], build_family(case), PRICE)
+def test_site_that_misses_cheap_rounds_still_gives_an_estimate():
+    source, expected = get_study(CASE)[0].source, get_fit().result.effects[0]
+    fit = start_fit(get_fit().plan)
+    while fit.result is None:
+        indices = range(0 if fit.rounds[-1].is_last else 2, CASE.site_count - 1)
+        fit = advance_fit(fit, read_answers(fit.plan, fit.rounds[-1], indices, source))
+    [effect] = fit.result.effects
+    assert [(item.site, item.reason) for item in effect.absent_sites] == [("site_07", "no_answer")]
+    assert effect.sites[0].lower < expected.combined.estimate < effect.sites[0].upper
+
+
+def test_predicted_variance_ignores_the_sites_own_sums():
+    fit, source = get_fit(), get_study(CASE)[0].source
+    keys = fit.rounds[0].list_keys(fit.plan)
+    systems = [
+        equations.build_equations(
+            equations.CohortSums(cohort, decode_family_answer(key.query, answer)[0], np.zeros(fit.plan.family.size)), 1.0
+        )
+        for cohort, key, answer in zip(fit.plan.cohorts, keys, source.get_answers(keys), strict=True)
+    ]
+    noise = np.random.default_rng(0).normal(size=systems[0].information.shape)
+    information = systems[0].information + (noise + noise.T) * np.sqrt(systems[0].information_variances / 2)
+    changed = systems[0]._replace(scores=-systems[0].scores, information=information)
+    first, second = (equations.solve_equations([own, *systems[1:]]).steps for own in (systems[0], changed))
+    assert (first.covariances[0].diagonal() != second.covariances[0].diagonal()).all()
+    assert first.predicted_covariances[0] == pytest.approx(second.predicted_covariances[0], rel=1e-9, abs=1e-15)

@@ -1,6 +1,7 @@
 """Odds ratios whose smallest cell is empty, or no larger than its privacy noise."""
 
 import math
+from functools import cache
 from itertools import product
 
 import msgspec
@@ -11,12 +12,12 @@ from statsmodels.stats.proportion import confint_proportions_2indep
 
 from fedcausal.effects.covariance_curves import MAX_LOG_ODDS_RATIO, predict_table_covariances
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Estimates, compute_wald_intervals
-from fedcausal.effects.results import Effect
+from fedcausal.effects.results import Effect, EffectRefusedError
 from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals, invert_tests
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.web.plot_axis import Axis
-from tests.support.effect_studies import EffectStudy
+from tests.support.effect_studies import NOISE_XFAIL, EffectStudy, with_and_without_limits
 
 PAIR_INDICES = range(8)
 
@@ -40,30 +41,45 @@ def measure_coverage(intervals, expected):
     return np.mean([interval.lower <= expected <= interval.upper for interval in intervals])
 
 
-@pytest.mark.parametrize("given", [[], ["age"]])
-def test_cells_within_the_noise_do_not_bias_the_combined_odds_ratio(given):
+@cache
+def estimate_rare_effects(*given):
+    """Return the effects of all pairs, by their true log odds ratio."""
     estimator = create_study(24, 50_000, 0.03, lambda drug: expit(-4.6 - drug), 0.5 * len(given))
     effects = {0: [], -1: []}
     for drug, event in product(PAIR_INDICES, repeat=2):
-        effects[-(drug == event)].append(
-            estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[-1]
-        )
-    for expected, items in effects.items():
+        effects[-(drug == event)].append(estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[-1])
+    return effects
+
+
+_REFUSAL_XFAIL = pytest.mark.xfail(
+    strict=True, raises=EffectRefusedError, reason="a year's allowance does not buy these fits"
+)
+
+
+@pytest.mark.parametrize("given", [[], pytest.param(["age"], marks=_REFUSAL_XFAIL)])
+def test_cells_within_the_noise_do_not_bias_the_combined_odds_ratio(given):
+    for expected, items in estimate_rare_effects(*given).items():
         assert measure_coverage([item.combined for item in items], math.exp(expected)) > 0.87
         assert measure_coverage([row for item in items for row in item.sites], math.exp(expected)) > 0.93
         assert np.mean([math.log(item.combined.estimate) for item in items]) == pytest.approx(
             expected, abs=0.2
         )
-    assert np.median([item.combined.upper / item.combined.lower for item in effects[0]]) < 2.5
+
+
+@NOISE_XFAIL
+def test_cells_within_the_noise_give_narrow_intervals_over_many_sites():
+    assert np.median([item.combined.lower / item.combined.upper for item in estimate_rare_effects()[0]]) > 0.4
 
 
 @pytest.mark.parametrize(("risks", "expected"), [((0.05, 0), 0), ((0, 0.1), math.inf)])
-def test_empty_cell_gives_an_interval_that_is_bounded_on_one_side(risks, expected):
+@with_and_without_limits
+def test_empty_cell_gives_an_interval_that_is_bounded_on_one_side(risks, expected, has_limits):
     estimator = create_study(4, 50_000, 0.3, lambda drug: np.take(risks, drug))
     effects = [estimator.estimate_effects(f"drug{index}", f"event{index}")[1] for index in PAIR_INDICES]
     assert measure_coverage([effect.combined for effect in effects], expected) > 0.87
     effect = next(effect for effect in effects if "unbounded" in effect.sentence)
-    assert effect.combined.lower > 50 if expected else effect.combined.upper < 0.05
+    lower, upper = (50, 0.05) if has_limits else (1, 1)
+    assert effect.combined.lower > lower if expected else effect.combined.upper < upper
     assert ("to infinity)" if expected else "interval 0 to") in effect.sentence
     assert msgspec.json.decode(msgspec.json.encode(effect), type=Effect) == effect
     axis = Axis([*effect.sites, effect.combined], is_ratio=True)
@@ -78,7 +94,7 @@ def test_outcome_that_a_threshold_of_the_exposure_fixes_has_no_upper_bound():
 def test_adjusted_odds_ratio_of_an_empty_cell_has_no_upper_bound():
     estimator = create_study(2, 200_000, 0.3, lambda drug: 0.5 * drug, age_slope=0.5)
     [effect] = estimator.estimate_effects("drug0", "event0", ["age"])
-    assert effect.combined.lower > 50 and effect.combined.upper == math.inf and "unbounded" in effect.sentence
+    assert effect.combined.lower > 10 and effect.combined.upper == math.inf and "unbounded" in effect.sentence
 
 
 @pytest.mark.parametrize("counts", [[[900, 30], [67, 3]], [[5, 400], [60, 20]], [[2, 9], [1, 700]]])

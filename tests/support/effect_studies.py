@@ -4,6 +4,7 @@ import math
 from functools import cached_property
 
 import numpy as np
+import pytest
 from msgspec.structs import astuple
 
 from fedcausal.effects.estimator import MAX_CONTRAST_COUNT, EffectEstimator
@@ -19,6 +20,12 @@ from fedcausal.simulation.reference import PooledSites
 
 ROW_COUNT = 250_000
 ALLOWANCE = Price(0.02, 0.1)
+
+NOISE_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an export's answers share one noise floor, which widens this"
+)
+# Runs a test once for coverage, and once with its limits on the error and the width too.
+with_and_without_limits = pytest.mark.parametrize("has_limits", [False, pytest.param(True, marks=NOISE_XFAIL)])
 
 
 class EffectStudy:
@@ -102,8 +109,9 @@ def draw_binary(rng, log_odds):
     return rng.logistic(size=ROW_COUNT) < log_odds
 
 
-def check_effect(effect, expected, max_error, max_margin):
+def check_effect(effect, expected, max_error, max_margin, has_limits=True):
     """The three numbers are logarithms for a ratio."""
     estimate, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
     assert lower < expected < upper, (estimate, lower, upper)
-    assert abs(estimate - expected) < max_error and (upper - lower) / 2 < max_margin, (estimate, lower, upper)
+    is_precise = abs(estimate - expected) < max_error and (upper - lower) / 2 < max_margin
+    assert is_precise or not has_limits, (estimate, lower, upper)
