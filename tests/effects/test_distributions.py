@@ -21,7 +21,13 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
         }
 
     estimator = create_study(draw_columns, discrete_type="ordinal")
-    check_effect(estimator.estimate_effects("score", "stay")[-1], sign * 0.5, max_error=0.04, max_margin=0.25, has_limits=has_limits)
+    check_effect(
+        estimator.estimate_effects("score", "stay")[-1],
+        sign * 0.5,
+        max_error=0.04,
+        max_margin=0.25,
+        has_limits=has_limits,
+    )
     check_effect(
         estimator.estimate_effects("score", "death")[-1], sign * 0.12, max_error=0.02, max_margin=0.08
     )
@@ -65,7 +71,13 @@ def test_high_count_gate_does_not_flatten_a_decaying_tail(has_limits):
         return {"score": score, "stay": rng.normal(0.5 * score, 3)}
 
     estimator = create_study(draw_columns, discrete_type="ordinal", min_record_count=100)
-    check_effect(estimator.estimate_effects("score", "stay")[-1], 0.5, max_error=0.1, max_margin=0.4, has_limits=has_limits)
+    check_effect(
+        estimator.estimate_effects("score", "stay")[-1],
+        0.5,
+        max_error=0.1,
+        max_margin=0.4,
+        has_limits=has_limits,
+    )
 
 
 def estimate_flat_tail_effect(tail_share, tail_length):

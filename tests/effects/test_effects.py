@@ -110,7 +110,7 @@ def test_commonest_contrast_comes_first_and_omissions_are_stated():
 
 def test_private_intervals_cover_when_sites_differ():
     rng, site_hits, combined_hits, expected_hits = np.random.default_rng(2), [], [], []
-    for seed in range(12):
+    for seed in range(36):
         slopes = rng.normal(-0.8, 0.2, 5)
         tables = {str(i): sample_site(rng, 8000, egfr_slope=slope) for i, slope in enumerate(slopes)}
         [effect] = EffectStudy(DICTIONARY, tables, seed).estimate_effects("age", "egfr", ["sex", "smoking"])
@@ -121,7 +121,7 @@ def test_private_intervals_cover_when_sites_differ():
         assert (
             effect.prediction.upper - effect.prediction.lower > effect.combined.upper - effect.combined.lower
         )
-    assert len(site_hits) == 60 and sum(site_hits) >= 53 and sum(combined_hits) >= sum(expected_hits) - 1
+    assert len(site_hits) == 180 and sum(site_hits) >= 159 and sum(combined_hits) >= sum(expected_hits) - 3
 
 
 def test_every_site_has_a_row_or_a_reason():

@@ -12,7 +12,7 @@ from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.protocol.dictionary import FollowUp, Subgroup
 from testbed.effect_reference import fit_reference, read_columns
 from tests.effects.test_effects import DICTIONARY, sample_site
-from tests.support.effect_studies import ROW_COUNT, EffectStudy, check_effect, create_study, draw_binary
+from tests.support.effect_studies import ROW_COUNT, EffectStudy, check_estimate, create_study, draw_binary
 
 
 @cache
@@ -36,16 +36,22 @@ def test_family_of_the_outcome_gives_the_fit_of_statsmodels(exposure, outcome, g
     for effect in study.read_effects(exposure, outcome, given):
         assert effect.source == "family" and "From a regression of the search." in effect.sentence
         expected = fit_reference(effect, DICTIONARY, columns)
-        check_effect(effect, expected, max_error=0.15 * abs(expected), max_margin=0.35 * abs(expected))
+        check_estimate(effect, expected, max_error=0.15 * abs(expected), max_margin=0.35 * abs(expected))
 
 
-def test_stored_fit_precedes_the_family_unless_one_of_its_sites_is_withheld():
+def test_stored_fit_precedes_the_family_and_a_withheld_site_conceals_both():
     study = create_study(draw_interaction)
     question = EffectQuestion("treatment", "density", ("age", "female"))
-    fit, roster = run_fit(study.plan_fits(*question.names[:2], question.given)[0], study.sites), study.sites.build_roster()[0]
-    assert EffectEstimator(roster, study.sites, fits=[fit]).estimate_effects(question) == [*fit.result.effects]
-    [effect] = EffectEstimator(roster, study.sites, ["0"], [fit]).estimate_effects(question)
-    assert effect.source == "family" and [item.reason for item in effect.absent_sites] == ["withheld"]
+    fit, roster = (
+        run_fit(study.plan_fits(*question.names[:2], question.given)[0], study.sites),
+        study.sites.build_roster()[0],
+    )
+    assert EffectEstimator(roster, study.sites, fits=[fit]).estimate_effects(question) == [
+        *fit.result.effects
+    ]
+    assert study.read_effects(*question.names[:2], question.given)[0].source == "family"
+    with pytest.raises(EffectRefusedError, match="`effect --fit`"):
+        EffectEstimator(roster, study.sites, ["0"], [fit]).estimate_effects(question)
 
 
 def draw_interaction(rng):
@@ -66,8 +72,8 @@ def read_or_refuse(study, *question):
 
 
 def test_interaction_of_two_covariates_leaves_no_confounding():
-    for effect in read_or_refuse(create_study(draw_interaction), "treatment", "density", ["age", "female"]):
-        check_effect(effect, 1, max_error=0.15, max_margin=0.4)
+    [effect] = create_study(draw_interaction).read_effects("treatment", "density", ["age", "female"])
+    check_estimate(effect, 1, max_error=0.15, max_margin=0.4)
 
 
 def test_set_that_no_family_has_is_refused_with_a_free_one():
@@ -83,7 +89,7 @@ def test_confounding_by_a_threshold_is_covered(threshold):
         return {"age": age, "drug": drug, "stay": rng.normal(0.3 * drug + (age > threshold))}
 
     for effect in read_or_refuse(create_study(draw_columns, seed=7), "drug", "stay", ["age"]):
-        check_effect(effect, 0.3, max_error=0.1, max_margin=0.3)
+        check_estimate(effect, 0.3, max_error=0.1, max_margin=0.3)
 
 
 @pytest.mark.parametrize("selector", ["drug", "death"])
@@ -96,7 +102,7 @@ def test_confounder_that_is_recorded_selectively_is_covered(selector):
         return columns | {"lactate": np.ma.array(lactate, mask=is_missing)}
 
     for effect in read_or_refuse(create_study(draw_columns), "drug", "death", ["lactate"]):
-        check_effect(effect, 0.4, max_error=0.06, max_margin=0.2)
+        check_estimate(effect, 0.4, max_error=0.06, max_margin=0.2)
 
 
 def test_exposure_with_its_own_subgroup_needs_a_fit():
@@ -108,7 +114,9 @@ def test_exposure_with_its_own_subgroup_needs_a_fit():
 
     study = create_study(draw_columns, [Subgroup("steroid", "icu", ("1",))])
     assert not read_or_refuse(study, "steroid", "stay", ["severity"])
-    check_effect(study.fit_effects("steroid", "stay", ["severity"])[0], -0.15, max_error=0.02, max_margin=0.04)
+    check_estimate(
+        study.fit_effects("steroid", "stay", ["severity"])[0], -0.15, max_error=0.02, max_margin=0.04
+    )
 
 
 def test_event_gets_a_hazard_ratio_from_its_family():
@@ -117,9 +125,14 @@ def test_event_gets_a_hazard_ratio_from_its_family():
         drug = draw_binary(rng, 0.6 * age - 0.5)
         years = rng.uniform(0, 5 / (1 + drug))
         stroke_years = rng.exponential(12 / np.exp(0.5 * age + math.log(0.75) * drug))
-        return {"age": age, "drug": drug, "stroke": stroke_years < years, "years": np.minimum(stroke_years, years)}
+        return {
+            "age": age,
+            "drug": drug,
+            "stroke": stroke_years < years,
+            "years": np.minimum(stroke_years, years),
+        }
 
     study = create_study(draw_columns, follow_ups=[FollowUp("stroke", "years", 5.0)])
     [effect] = study.read_effects("drug", "stroke", ["age"])
     assert effect.measure == "hazard_ratio" and effect.sites[0].event_count
-    check_effect(effect, math.log(0.75), max_error=0.04, max_margin=0.1)
+    check_estimate(effect, math.log(0.75), max_error=0.04, max_margin=0.1)

@@ -47,7 +47,9 @@ def estimate_rare_effects(*given):
     estimator = create_study(24, 50_000, 0.03, lambda drug: expit(-4.6 - drug), 0.5 * len(given))
     effects = {0: [], -1: []}
     for drug, event in product(PAIR_INDICES, repeat=2):
-        effects[-(drug == event)].append(estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[-1])
+        effects[-(drug == event)].append(
+            estimator.estimate_effects(f"drug{drug}", f"event{event}", given)[-1]
+        )
     return effects
 
 

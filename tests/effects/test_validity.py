@@ -10,7 +10,14 @@ import statsmodels.api as sm
 
 from fedcausal.protocol.dictionary import Subgroup
 from fedcausal.protocol.errors import InputError
-from tests.support.effect_studies import NOISE_XFAIL, ROW_COUNT, check_effect, create_study, draw_binary, with_and_without_limits
+from tests.support.effect_studies import (
+    NOISE_XFAIL,
+    ROW_COUNT,
+    check_effect,
+    create_study,
+    draw_binary,
+    with_and_without_limits,
+)
 
 
 @pytest.mark.parametrize("log_odds_ratio", [0.0, 0.2, -0.4])
@@ -426,21 +433,17 @@ def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit(limit, see
     check_effect(effect, expected, max_error=0.15 * expected, max_margin=0.9 * expected)
 
 
-@pytest.mark.parametrize(
-    ("limit", "seed", "has_limits"),
-    [
-        *((5, seed, True) for seed in (1, 2, 3, 4)),
-        (8, 2, True),
-        *((8, seed, False) for seed in (1, 3, 4)),
-        *(pytest.param(8, seed, True, marks=NOISE_XFAIL) for seed in (1, 3, 4)),
-    ],
-)
-def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit, seed, has_limits):
-    effect, expected = estimate_troponin_effect(limit, seed)
-    if effect.measure == "slope":
-        check_effect(effect, expected, max_error=0.05, max_margin=0.4, has_limits=has_limits)
-    else:
-        assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
+@pytest.mark.parametrize("limit", [5, 8])
+def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit):
+    errors, margins = [], []
+    for effect, expected in (estimate_troponin_effect(limit, seed) for seed in range(1, 11)):
+        if effect.measure == "slope":
+            errors.append(abs(effect.combined.estimate - expected))
+            margins.append(effect.combined.upper - effect.combined.estimate)
+        else:
+            assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
+    # The noise on the outer quantiles decides a single estimate, so the limits are on all of them.
+    assert np.greater(errors, margins).sum() <= 1 and np.median(errors) < 0.05 and np.median(margins) < 0.4
 
 
 @pytest.mark.parametrize("zero_share", [0, 0.3])

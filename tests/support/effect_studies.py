@@ -25,7 +25,9 @@ NOISE_XFAIL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="an export's answers share one noise floor, which widens this"
 )
 # Runs a test once for coverage, and once with its limits on the error and the width too.
-with_and_without_limits = pytest.mark.parametrize("has_limits", [False, pytest.param(True, marks=NOISE_XFAIL)])
+with_and_without_limits = pytest.mark.parametrize(
+    "has_limits", [False, pytest.param(True, marks=NOISE_XFAIL)]
+)
 
 
 class EffectStudy:
@@ -115,3 +117,10 @@ def check_effect(effect, expected, max_error, max_margin, has_limits=True):
     assert lower < expected < upper, (estimate, lower, upper)
     is_precise = abs(estimate - expected) < max_error and (upper - lower) / 2 < max_margin
     assert is_precise or not has_limits, (estimate, lower, upper)
+
+
+def check_estimate(effect, expected, max_error, max_margin):
+    """Like `check_effect`, but the error may reach 1.5 margins, since one 95% interval in 20 misses."""
+    estimate, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
+    margin = (upper - lower) / 2
+    assert abs(estimate - expected) < min(max_error, 1.5 * margin) and margin < max_margin, (estimate, margin)

@@ -19,9 +19,9 @@ DICTIONARY = """name,type,applies_if
 diabetes,binary,
 insulin,binary,
 drug,binary,diabetes=0
-injury,binary,diabetes=0
+injury,binary,
 """
-CAUSE = "exists only where diabetes is 0, but the sites' exports"
+CAUSE = "drug exists only where diabetes is 0, so no effect of or on diabetes"
 
 
 @pytest.fixture(scope="module")
@@ -48,15 +48,15 @@ def cluster(tmp_path_factory):
 def test_client_gets_the_cause_as_an_input_error(cluster):
     with Client(cluster.read_credential()) as client:
         with pytest.raises(InputError, match=CAUSE):
-            client.estimate_effects("drug", "injury", ["insulin"])
+            client.estimate_effects("diabetes", "injury", ["drug"])
         assert client.estimate_effects("diabetes", "insulin")[-1].combined.upper == math.inf
 
 
 def test_command_prints_the_cause_and_exits_with_2(cluster, monkeypatch):
     monkeypatch.setenv("FEDCAUSAL_CREDENTIAL", str(cluster.get_credential_path()))
-    result = run_command("effect", "drug", "injury", "--given", "insulin")
+    result = run_command("effect", "diabetes", "injury", "--given", "drug")
     assert result.exit_code == 2 and CAUSE in " ".join(result.stderr.split())
-    assert run_command("test", "drug", "injury", "--given", "insulin").exit_code == 0
+    assert run_command("test", "diabetes", "injury", "--given", "drug").exit_code == 0
     assert "to infinity" in run_command("effect", "diabetes", "insulin").stdout
     assert (
         run_command("effect", "diabetes", "insulin", "--json").decode_json()[-1]["combined"]["upper"] is None
@@ -68,7 +68,7 @@ def test_web_app_shows_the_cause_beside_the_pair(cluster, tmp_path):
     trust_authority(tmp_path, credential.authority_pem)
     with launch_browser(tmp_path) as browser, open_page(browser, credential.urls[0], credential.urls) as page:
         AppSession(cluster, None, page).sign_in()
-        pick_variables(page, "drug", "injury")
+        pick_variables(page, "drug", "diabetes")
         expect(page.get_by_role("complementary")).to_contain_text(CAUSE)
         pick_variables(page, "diabetes", "insulin")
         expect(page.get_by_role("complementary")).to_contain_text("to infinity")

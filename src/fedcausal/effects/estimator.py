@@ -51,8 +51,11 @@ class EffectEstimator:
             return effects[:max_count]
         if results:
             raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
+        subject = "no stored regression"
+        if not self.consortium.has_plan:
+            subject = "a site withholds the search's regressions, no stored fit"
         raise EffectRefusedError(
-            f"no stored regression gives this effect, and the sites' covariances {obstacle}; "
+            f"{subject} gives this effect, and the sites' covariances {obstacle}; "
             "`effect --fit` fits it at the sites, for part of their yearly allowance"
             + (self._suggest_set(scope) if suggests_set else "")
         )

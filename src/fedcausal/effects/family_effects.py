@@ -272,7 +272,7 @@ def _project_model(
         if cohort.tables.get_missing_share(name) > _MAX_MISSING_SHARE:
             return None
     for name in (exposure_name, *covariates):
-        if scope.get_variable(name).type == "categorical" and cohort.has_merged_levels(name):
+        if len(scope.get_variable(name).levels) > 2 and cohort.has_merged_levels(name):
             return None
     main_terms = _list_main_terms(family, exposure_name)
     loadings, misfits = _fit_functions(cohort, list(main_terms.values()), exposure.features)

@@ -189,14 +189,14 @@ class Model:
 
 
 def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
-    """Leave out the rare levels of the categorical regressors, and return the names of those that had any.
+    """Leave out the rare levels of the discrete regressors, and return the names of those that had any.
 
     A level is rare if it is beyond the limit, or if cohorts with many of the records merge it with another.
     """
     permitted, names, question = dict(scope.permitted_levels), [], scope.question
     weights = np.array([item.cohort.noisy_record_count for item in scope.cohorts])
     for name in (question.exposure, *filter(None, [question.by]), *scope.covariates):
-        if scope.get_variable(name).type == "categorical":
+        if len((variable := scope.get_variable(name)).levels) > 2:
             is_merged = np.array(
                 [
                     item.has_merged_levels(name) & (item.get_marginal(name).level_counts == 0)
@@ -205,7 +205,8 @@ def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
             )
             shares, levels = weights @ is_merged / weights.sum(), scope.rank_levels(name)
             limit = MAX_REPORTED_LEVEL_COUNT if name == question.exposure else _MAX_COVARIATE_LEVEL_COUNT
-            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE][:limit]
+            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE]
+            kept = kept[:limit] if variable.type == "categorical" else kept
             if kept != levels or shares.max() > _MAX_MERGING_SHARE:
                 permitted[name] = set(kept)
                 names.append(name)

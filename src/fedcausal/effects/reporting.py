@@ -118,11 +118,12 @@ def _allow_for_small_cell(intervals: Intervals, estimates: Sequence[CohortEstima
     used = [item for item in estimates if item.is_usable[index]]
     precisions = np.array([1 / item.covariances[index, index] for item in used])
     start = float(np.average([item.starts[index] for item in used], weights=precisions))
+    bias = float(np.average([item.biases[index] for item in used], weights=precisions))
 
     def extend_bound(bounds: Array, precision: float) -> Array:
         side = 1 if bounds[0] > 0 else -1
         share = max(side * (bounds[0] - start) + NORMAL_QUANTILE / math.sqrt(precision), 0.0)
-        extension = -math.log1p(-share) - share if share < 1 else math.inf
+        extension = -math.log1p(-share) - share if share + bias < 1 else math.inf
         return bounds + np.where([False, side < 0, side > 0], side * extension, 0.0)
 
     site_precisions = np.bincount(
