@@ -1,4 +1,4 @@
-"""Measures the coverage, width and refusal rate of combined effects, for outcomes from 0.1% to 50%.
+"""Measures the coverage, width and refusal rate of plain `effect`, for outcomes from 0.1% to 50%.
 
 python -m benchmarks.rare_effects [--designs NAME...] [--seeds 101 102 ...]
 
@@ -20,7 +20,7 @@ from scipy.special import expit, logit
 from threadpoolctl import threadpool_limits
 
 from fedcausal.effects.estimator import EffectEstimator
-from fedcausal.effects.results import EffectRefusedError
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.simulation.reference import PooledSites
@@ -135,7 +135,8 @@ def fit_references(counts, exposure, outcome, is_adjusted):
         return {"odds_ratio": fit.params[0]}
     full, reduced = (sm.WLS(means, design[:, start:], weights).fit() for start in (0, 1))
     explained_share = abs(reduced.ssr - full.ssr) / (reduced.ssr + weights @ (squares[cells] - means**2))
-    return {"slope": full.params[0], "correlation": np.sign(full.params[0]) * explained_share**0.5}
+    correlation = {} if is_adjusted else {"correlation": np.sign(full.params[0]) * explained_share**0.5}
+    return {"slope": full.params[0]} | correlation
 
 
 def compare_effects(estimator, design, questions):
@@ -143,7 +144,8 @@ def compare_effects(estimator, design, questions):
     for exposure, outcome, given, references in questions:
         try:
             effects = {
-                item.measure: item for item in estimator.estimate_effects(exposure, outcome.name, given)
+                item.measure: item
+                for item in estimator.estimate_effects(EffectQuestion(exposure, outcome.name, tuple(given)))
             }
         except EffectRefusedError:
             effects = {}

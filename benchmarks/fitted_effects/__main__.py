@@ -1,6 +1,6 @@
 """Measures fitted effects on fixed lists of cases, against statsmodels.
 
-Usage: python -m benchmarks.fitted_effects {small,large,many_small} OUTPUT.csv [--first-seed N] [--repeats N]
+Usage: python -m benchmarks.fitted_effects {small,large,many_small,tiny} OUTPUT.csv [--repeats N]
 """
 
 import argparse
@@ -16,6 +16,7 @@ import pandas as pd
 from msgspec.structs import astuple
 
 from benchmarks.fitted_effects.studies import (
+    ALLOWANCE,
     QUESTION,
     SETTINGS,
     Case,
@@ -27,9 +28,7 @@ from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_records import FitBudget
 from fedcausal.effects.planning import plan_fits
 from fedcausal.effects.results import EffectRefusedError
-from fedcausal.protocol.epochs import Price
 
-ALLOWANCE = Price(0.02, 0.1)
 # Each is a link and an outcome share.
 _OUTCOMES = (*(("logit", share) for share in (0.001, 0.01, 0.03, 0.1, 0.5)), ("identity", 0.5), ("log", 0.1))
 _SUITES: dict[str, dict[str, Any]] = {

@@ -20,9 +20,12 @@ from fedcausal.effects.meta_analysis import Combination, Estimates, combine_site
 from fedcausal.effects.results import EffectQuestion
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, build_dictionary
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import PooledSites
 
+# A site's default for one year.
+ALLOWANCE = Price(0.02, 0.1)
 QUESTION = EffectQuestion("drug", "outcome", ("age", "disease", "male"))
 SETTINGS = ("plain", "null", "interaction", "subgroup", "missing", "site_confounding", "site_effects")
 _AGE, _MALE, _DISEASE, _DRUG = np.array(list(product(range(26, 90), (0, 1), (0, 1), (0, 1)))).T

@@ -9,14 +9,19 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from benchmarks.fitted_effects.studies import QUESTION, Case, fit_exact_meta_analysis, generate_study
+from benchmarks.fitted_effects.studies import (
+    ALLOWANCE,
+    QUESTION,
+    Case,
+    fit_exact_meta_analysis,
+    generate_study,
+)
 from fedcausal.effects import equations
 from fedcausal.effects.fit import advance_fit, read_answers, run_fit, start_fit
 from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
 from fedcausal.effects.planning import TARGET_WIDTH_RATIO, plan_fits, prepare_fits
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.queries.family.answer import decode_family_answer
-from tests.support.effect_studies import ALLOWANCE
 
 CASE = Case(1, outcome_share=0.1, site_count=8, row_count=200_000)
 get_study = cache(generate_study)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
+from benchmarks.fitted_effects.studies import ALLOWANCE
 from fedcausal.effects.estimator import MAX_CONTRAST_COUNT, EffectEstimator
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_records import FitBudget
@@ -14,12 +15,10 @@ from fedcausal.effects.planning import plan_fits
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
-from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import PooledSites
 
 ROW_COUNT = 250_000
-ALLOWANCE = Price(0.02, 0.1)
 
 NOISE_XFAIL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="an export's answers share one noise floor, which widens this"
