@@ -47,6 +47,7 @@ _POLYNOMIAL_WIDTH = 2.5
 _FEATURE_WEIGHTS = np.array([1.0, 0.55, 0.4, 0.3, 0.25, 0.25, 0.25, 0.25])
 _MAX_SECONDARY_VALUE = 3.0
 _MAX_CATEGORICAL_SQUARED_NORM = 8.0
+_LEVELS_PER_SQUARED_JUMP = 12
 _MAX_SQUARED_WEIGHT = 16.0
 # Rho's noise on a sum is about this times the squared norm and the noise factor (journal/family-queries.md).
 _JUMP_NOISE_RATIO, _MIN_JUMP_NORM = 1.2, 8.7
@@ -332,6 +333,8 @@ def _build_discrete_map(marginal: Marginal, basis_size: int, max_jump: float, we
     if marginal.variable.type == "categorical":
         features, _ = _orthonormalize(np.eye(len(levels))[:-1], weights)
         slots = levels[:-1]
+        # The noise on the products of many small features would hide the variable, so it may raise the floor.
+        max_jump = max(max_jump, math.sqrt(len(levels) / _LEVELS_PER_SQUARED_JUMP))
         scales = np.full(len(slots), math.sqrt(min(1.0, _MAX_CATEGORICAL_SQUARED_NORM / len(slots))))
         sources = np.full(len(counts), mode)
         sources[levels] = np.arange(len(levels))
