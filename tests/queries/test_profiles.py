@@ -128,18 +128,23 @@ def test_date_has_the_frequencies_of_its_seasons(year_count, frequency_count):
 def test_cell_of_a_bin_and_a_level_keeps_the_floor(noise_plan, copy_count):
     generator, names = np.random.default_rng(2), ["flu", *(f"flu{index}" for index in range(copy_count))]
     days, levels = generator.uniform(0, 128, ROW_COUNT).astype(np.float32), generator.random(ROW_COUNT) < 0.05
-    days[:200] = np.repeat([60.0, 61.0], 100)
-    tables = []
-    for first_levels in ([0, 1], [1, 0]):
-        levels[:200] = np.repeat(first_levels, 100)
-        tables.append(MemoryTable({"day": days} | dict.fromkeys(names, levels.astype(np.uint8))))
     dictionary = build_dictionary(
         [Variable("day", "continuous"), *(Variable(name, "binary", ("0", "1")) for name in names)]
     )
-    change = compare_stages(*tables, dictionary, noise_plan)["profiles", "sums"]
-    information = np.square(
-        get_cosine_basis(80) @ change.difference / (COSINE_UNIT * 100 * change.deviation)
-    ).sum()
+
+    def create_table():
+        return MemoryTable({"day": days.copy()} | dict.fromkeys(names, levels.astype(np.uint8)))
+
+    table, changes = create_table(), []
+    [bin_edges] = np.linspace(
+        *answer_summaries(table, dictionary, noise_plan)["profiles"]["ranges"].T, BIN_COUNT + 1
+    ).T
+    days[:200] = np.repeat(bin_edges[60] + np.array([-0.01, 0.01]), 100)
+    for first_levels in ([0, 1], [1, 0]):
+        levels[:200] = np.repeat(first_levels, 100)
+        changes.append(compare_stages(table, create_table(), dictionary, noise_plan)["profiles", "sums"])
+    difference = (changes[0].difference - changes[1].difference) / (100 * changes[0].deviation)
+    information = np.square(get_cosine_basis(80) @ difference / COSINE_UNIT).sum()
     price = get_round_price(noise_plan.price, "profiles", noise_plan.min_record_count)
     assert 0.3 < information * noise_plan.min_record_count**2 / price.floor_share <= 1
 

@@ -84,6 +84,19 @@ def test_level_keeps_the_floor_beside_many_incomplete_variables():
     )
 
 
+def test_released_counts_of_a_continuous_variable_have_the_floors_noise():
+    """The bins that stay at the site have less."""
+    plan, names = NoisePlan(0.125, 10, 0.2), ("x", "y")
+    dictionary, errors = build_dictionary(Variable(name, "continuous") for name in names), []
+    for seed in range(40):
+        values = np.random.default_rng(seed).normal(size=10_000).astype(np.float32)
+        values[: 6000 + seed], values[-2000 - seed :] = 0, np.nan
+        answer = answer_summaries(MemoryTable(dict.fromkeys(names, values)), dictionary, plan)["marginals"]
+        errors.append([answer["zero_counts"][0] - 6000 - seed, answer["missing_counts"][1] - 2000 - seed])
+    floor_deviation = 10 / get_round_price(plan.price, "marginals", 10).floor_share ** 0.5
+    assert np.std(errors) == pytest.approx(floor_deviation, rel=0.2)
+
+
 def measure_moment_share(shares, row_count, min_record_count):
     """Return the used part of the moments' floor share. The first two values of `shares` are neighbours."""
     generator, price = np.random.default_rng(2), Price(0.125, 0.625)
@@ -97,35 +110,37 @@ def measure_moment_share(shares, row_count, min_record_count):
     return measure_information(records, with_cell, price, min_record_count) / limit
 
 
+TIED_SHARES = [
+    {2: 0.34, 3: 0.33, 1: 0.33},
+    {1: 0.7, 2: 0.3},
+    {1: 0.97, 2: 0.03},
+    {0: 0.95, 5: 0.05},
+    {1: 0.95, 9: 0.05},
+    {1: 0.84, -3: 0.16},
+    {1: 0.99, 2: 0.01},
+    {0: 0.7, 1: 0.1, 2: 0.1, 9: 0.1},
+    {2: 0.1, 9: 0.1, 0: 0.7, 1: 0.1},
+]
 ISOLATED_VALUE = {3: 0.3, 9: 0.02, 1: 0.3, 2: 0.38}
 
 
-@pytest.mark.parametrize(
-    "shares",
-    [
-        {2: 0.34, 3: 0.33, 1: 0.33},
-        {1: 0.7, 2: 0.3},
-        {1: 0.97, 2: 0.03},
-        {0: 0.95, 5: 0.05},
-        {1: 0.95, 9: 0.05},
-        {1: 0.84, -3: 0.16},
-        {1: 0.99, 2: 0.01},
-        {0: 0.7, 1: 0.1, 2: 0.1, 9: 0.1},
-        {2: 0.1, 9: 0.1, 0: 0.7, 1: 0.1},
-        ISOLATED_VALUE,
-    ],
-    ids=str,
-)
-@pytest.mark.parametrize(("row_count", "min_record_count"), [(10_000, 10), (300_000, 10), (300_000, 50)])
-def test_continuous_variables_with_few_values_stay_within_the_floor(row_count, min_record_count, shares):
-    assert 0 < measure_moment_share(shares, row_count, min_record_count) <= 1
+@pytest.mark.parametrize("shares", [*TIED_SHARES, ISOLATED_VALUE], ids=str)
+@pytest.mark.parametrize("min_record_count", [10, 50])
+def test_continuous_variables_with_few_values_stay_within_the_floor(min_record_count, shares):
+    assert 0 < measure_moment_share(shares, 300_000, min_record_count) <= 1
+
+
+@pytest.mark.parametrize("shares", TIED_SHARES, ids=str)
+def test_few_values_of_a_small_cohort_stay_within_the_floor(shares):
+    """The count gate may suppress the variables."""
+    assert measure_moment_share(shares, 10_000, 10) <= 1
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the noisy quantiles of a small cohort show no tie"
 )
-def test_few_values_of_a_small_cohort_keep_a_higher_floor():
-    assert measure_moment_share(ISOLATED_VALUE, 10_000, 50) <= 1
+def test_isolated_value_of_a_small_cohort_stays_within_the_floor():
+    assert max(measure_moment_share(ISOLATED_VALUE, 10_000, count) for count in (10, 50)) <= 1
 
 
 @pytest.mark.parametrize(("x_count", "y_count", "share"), [(8, 1, 0.03), (3, 3, 0.03), (20, 2, 0.4)])

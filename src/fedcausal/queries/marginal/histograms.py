@@ -31,6 +31,8 @@ from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 # Shares of a continuous variable's rho: the logarithmic histogram, then each refinement.
 _LOGARITHMIC_SHARE = 0.3
+# The mechanism needs a positive share also for a stage without sensitivity.
+_FLOOR_RHO_SHARE = 1e-6
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
 _BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
 
@@ -69,13 +71,17 @@ class _Estimator:
         self.marginal = Marginal(self.variable, 0, missing_count, noisy[:-1], 0, np.empty(0))
 
     def add_magnitudes(self, exact: NDArray[np.int64], count_answer: Arrays) -> None:
-        noisy, deviation = self._add_noise("magnitudes", exact, _LOGARITHMIC_SHARE, self._count_unit)
+        noisy, bin_deviation = self._add_noise(
+            "magnitudes", exact, _LOGARITHMIC_SHARE - _FLOOR_RHO_SHARE, 0.0
+        )
+        released_counts, deviation = self._raise_to_floor(noisy[-2:], bin_deviation)
+        noisy = np.append(noisy[:-2], released_counts)
         record_count, count_deviation = (
             int(count_answer["record_count"][0]),
             count_answer["noise_deviation"][0],
         )
         missing_count, zero_count = _denoise_count(noisy[-2], deviation), _denoise_count(noisy[-1], deviation)
-        counts = np.where(noisy[:-2] > 4 * deviation, noisy[:-2], 0)
+        counts = np.where(noisy[:-2] > 4 * bin_deviation, noisy[:-2], 0)
         observed_count = max(record_count - missing_count, int(counts.sum()) + zero_count)
         if 2 * zero_count <= observed_count:
             counts[LOGARITHMIC_BIN_COUNT // 2] += zero_count
@@ -93,7 +99,7 @@ class _Estimator:
             bins = np.minimum(positions.astype(np.int64), LOGARITHMIC_BIN_COUNT - 1)
             quantiles = LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(LOGARITHMIC_EDGES)[bins]
             count = observed_count - zero_count
-            cell_count = 16 if count < 150 * deviation else 32 if count < 1000 * deviation else 128
+            cell_count = 16 if count < 150 * bin_deviation else 32 if count < 1000 * bin_deviation else 128
             self.grid = fit_grid(quantiles, cell_count, zero_count > 0)
         else:
             observed_count = 0
@@ -139,6 +145,24 @@ class _Estimator:
         return Marginal(
             self.variable, 0, 0, np.zeros_like(marginal.level_counts), 0, np.zeros_like(marginal.quantiles)
         )
+
+    def _raise_to_floor(
+        self, noisy_counts: NDArray[np.int64], deviation: float
+    ) -> tuple[NDArray[np.int64], float]:
+        """Add noise to the released counts of a histogram, whose other bins stay at the site."""
+        mechanism = self._mechanism
+        unit_deviation = mechanism.min_record_count / math.sqrt(mechanism.floor_share)
+        ratio = deviation / unit_deviation
+        if (squared_unit := self._count_unit * self._count_unit - ratio * ratio) <= 0:
+            return noisy_counts, deviation
+        noisy_counts, added_deviation = mechanism.add_noise(
+            f"floor:{self.variable.name}",
+            noisy_counts,
+            l2_sensitivity=1e-9,
+            rho_share=_FLOOR_RHO_SHARE * self._rho_share,
+            count_unit=math.sqrt(squared_unit),
+        )
+        return noisy_counts, math.sqrt(deviation * deviation + added_deviation * added_deviation)
 
     def _add_noise(
         self, stage: str, counts: NDArray[np.int64], share: float, count_unit: float
