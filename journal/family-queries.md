@@ -1,7 +1,7 @@
 # The family query, and the other changes of answer version 4
 
-The code is in `experiments/family_queries/`, and its tests in `tests/experiments/family_queries/`. It changes answers, so it is not yet part of the product.
-One test sends it through a running site's `Releaser` and ledger. No coordinator has sent it over the wire.
+The code is in `queries/family/`, `queries/profile/` and the files that each section names, and the tests are in `tests/queries/`. The measurement scripts are in
+`experiments/family_queries/measurements/`. The sections up to [Speed](#speed) were measured on the prototype, whose marginals had no floor.
 
 ## Problem
 
@@ -16,7 +16,7 @@ record count. With the identity link and no coefficients, that is the Gram matri
 
 | File | Job |
 |---|---|
-| `records.py`, `answer.py`, `kind.py` | The query, the answer, their checks, and the `QueryKind` |
+| `protocol/family_queries.py`, `answer.py`, `kind.py` | The query, the answer, their checks, and the `QueryKind` |
 | `features.py`, `models.py` | Integer lookup tables and models, from the released marginals alone |
 | `allocation.py`, `noise_floor.py`, `coefficient_floor.py` | The noise of each sum, fixed before a record is read |
 | `kernel.py`, `sums.py` | The pass. `kernel.py` has the sensitivity argument |
@@ -125,8 +125,27 @@ They precede the fix for curves, which left the noise of seed 1 unchanged. The r
 
 **Clipping is outside the floor's argument,** although a weight is itself a function of the record. The review's probe reached 15.2, for estimates that are unbiased only over a few types of record. It has no test.
 
-**Open:** copies of a variable count as different cells. Five copies give a deviation of 8.7, where 17.8 is required (`test_copies_of_a_variable_keep_the_floor`). The moments have the same limit,
-and a selector with its subgroup should too. A fix would group variables by the released moments.
+**The log link** weights both sides of a record's residual by 1 / sqrt(1 + (2 m / largest response)²), where m is its fitted count over the longest exposure. The [fitted effects](fitted-effects.md) had used min(1, limit / m).
+Its kink has no bounded derivatives, which the floor needs. The weight also multiplies the response, so every set of regressors is measured a second time, in a cell with the response. 40 random aimed plans with this link keep the floor, with and without the response.
+The price is an estimator that differs from the unweighted one: by 0.23 standard errors for an event with a risk of about 18% over the horizon.
+
+**A filter** makes the excluded levels missing, in the records and in the marginal that centers the features. The floor's argument for a required variable then applies. If the filter's variable is also a regressor, a record that
+enters the filter moves the sums of two cells, so the limit is halved. A prevalence in the query, for levels whose marginal is gated, was not built. Outcomes of 0.1% stay out of reach at small sites.
+
+### Copies of a variable
+
+Five copies gave a cell a deviation of 8.7 in a family, where 17.8 was required, and the moments had the same gap. `moment/copies.py` closes it for both, and for the profiles.
+
+| Option | Verdict |
+|---|---|
+| Group the variables whose marginals are equal | Most variables of one prevalence are not copies |
+| Release each variable's least count of discordant records with the marginals | By calculation, noise of 230 against a gate of 560: it misses the rarest variables, and costs rho |
+| Find the copies in the noisy moments, and raise the noise of the whole answer | Two pairs of near copies would double every sum's noise |
+| **Find them there, scale their rows down, and add the noise that the scaling removed** | It reads no record. Only the copies lose precision, and every entry keeps one deviation |
+
+A reader that needs a feature's units multiplies by the answer's `feature_scales`. A mask cannot be scaled, so for variables that are missing together, and for a subgroup's selector, the whole answer's noise rises if the masks exceed the jump that it hides.
+That happened in none of 12 answers of the development generator, with 40 to 300 variables, and one of them scaled one pair. A family divides each cell's limit by k / ln 2 for k copies in its query, which also covers their products.
+The marginals precede the moments, so they still give a level's own count k times.
 
 ## Speed
 
@@ -151,13 +170,80 @@ AVX2 and AVX-512 give the same bytes. The answer has 261 kB, and the work before
 Unpacking the complete cases in registers, fused multiply-adds and prefetching together took the kernel from 2,570 to 2,250 ns. Avoiding reference counts on the sums took it to 1,890, on a quieter machine.
 Blocks of 4 by 4 products reach 146 GMAC/s against the shared engine's 115, but need more padding and spill on AVX2, so they were not adopted.
 
-**The method's plans are far larger than this one.** For 120 variables it asked 540 families of 33 terms over both rounds, in queries of 2 MB. Scaled to 300 variables, that is about
-140 s at the largest site, and 5 MB a query. See the last step below.
+A query lists each distinct feature once. The first round of a plan for 300 variables had 274 families, and 176 kB of JSON in place of 677 kB. A ledger entry holds 4 MB.
+Letting a large site answer from a keyed sample of its patients was not built.
 
 ## The other changes
 
-**Hubs** (`shapes.py`). `Curve` features are standardized by each site, so common coefficients misfit where populations differ. `list_hub_features` gives hinges at pooled quantiles, in recorded units.
-The table has the percentage of a J-shaped effect that 8 features with common coefficients leave unexplained, over 12 sites (`measurements/feature_designs.py`).
+### Profiles
+
+A profile is the sum of every variable's first feature over 128 bins of a date, or of another flat variable. Its sensitivity and floor arguments are in `profile/release.py`. With 300 variables and two profiles, the pass takes 0.6 microseconds a row.
+
+A gate for each bin would need, by calculation, about 100,000 records at a site, and seasons matter most at small ones. So a site releases 80 cosine coefficients, each of which covers all records that have both variables, and gates that pair.
+Omitting the high frequencies also lowers the floor's noise by a quarter, because a move to the next bin is mostly high frequencies. With 80, a season of 45 years gave a false edge, so a date of over 33 years gets 120.
+
+### Noise that falls with rho
+
+The moments' `max_jump` ignored rho, so the floor held up the noise of every sum. It now follows the price, which the marginal answer carries for its readers. The table has the noise on a standardized sum of two common,
+median and rare variables, with 120 variables and seed 201 (`measure_moment_noise`). Version 3 is from seed 1, and had a whole floor for the moments, where they now have 0.315.
+
+| `search_rho` | Version 3 | A limit on each feature's jump | **A limit on a variable's whole jump, and a larger one** |
+|---|---|---|---|
+| 0.125 | 766, 769, 952 | 718, 756, 1,656 | 788, 794, 1,171 |
+| 0.5 | 498, 500, 619 | 404, 664, 2,091 | 372, 423, 1,144 |
+| 1.75 | 528, 530, 655 | 308, 915, 2,910 | 200, 398, 1,160 |
+
+With a limit on each feature, one variable with many features set the floor for all sums, at up to 2.9 times the intended noise. A rare pair cannot gain from rho, because the floor is a count of records.
+
+The factor in `max_jump` rose from 0.77 to 1.2, which moves noise from rare pairs to common ones. On the tuning seeds of the development generator, clear edges that are `adjacent` rose from 66.2% to 68.2% with 40 variables (3 seeds), and from 80.8% to 82.9% with 120 (2 seeds).
+Clear edges that are `separated` rose too, from 3.0 to 3.7 and from 3.0 to 4.5 in a study. Neither had a false `adjacent` edge.
+
+The joint limit scaled a variable with 100 levels until a test given it had no verdict. Such a variable now keeps a squared jump of a twelfth of its levels, as in version 3.
+
+### Tied values
+
+A continuous variable with a tied value has cells like a discrete one, so its features are scaled to `max_jump` too. The first bound was the largest distance from the tied value. It left the feature of a score with a ceiling a deviation of 0.11.
+The bound is now the largest change within two adjacent intervals between quantiles, and the polynomials are constant beyond the outer quantiles. That leaves 0.21. Two intervals are needed because noise can put a quantile between two values,
+and the whole range is needed if all quantiles are equal. **Open:** with 10,000 records the noisy quantiles can miss a tie. An isolated value then got 1.2 times the moments' share at m = 10, and 95 times at m = 50.
+
+### The count of one level
+
+The prototype's floor covered the cell of two variables, but not that of one. A change of level moves two bins of a histogram, and in the moments it moves the variable's squares and its products with the intercept and every mask.
+With a small `max_jump`, the summaries gave a level 0.67 of an export's floor, where their share is 0.475. Both count units now include these sums. That raised the gate for a level from about 270 to 400 records in a small study.
+
+The floor's noise on a continuous variable's logarithmic bins, which are not released, suppressed half of 40 sites of 500 records. Only the counts of zeros and missing values now get it.
+
+### Subgroups
+
+`subgroups.py` removes a value from each record that is outside the subgroup or lacks the selector, before any query reads it. Exports with zeros and with blanks then give the same bytes. Answers depend on the declaration,
+so a cohort's id covers it (`Dictionary.select_definitions`), and a new one costs a refresh.
+
+### Events and counts
+
+The log link takes an exposure. Follow-up ends at an event, so the exposure is part of the outcome, and no weight depends on it. With half the follow-up among the treated, a drug without effect has a z under -15 in a logistic family and within 3 in a Poisson one.
+The baseline hazard is constant; a piecewise one is not built.
+
+The moments propose the order and the candidates, so they must not show censoring either. An outcome's one feature there is its residual `outcome - rate * time` (`follow_up.py`), with the rate from the marginal answer. For a drug that halves the follow-up,
+the correlations with an unaffected event and count go from under -0.05 and -0.2 to within 0.005, and that with an event whose hazard it doubles from within 0.005 to over 0.05.
+
+| Where the time lives | Verdict |
+|---|---|
+| A variable of the dictionary | Every reader of a graph would have to exclude it |
+| Packed with its outcome into one column | A binary variable would be float32 in storage, and two outcomes could not share a time |
+| **A column of the table without a variable index** | Only ingest, the steward's commands and the queries see it |
+
+The weight and the floor allow for the longest exposure. With a horizon of 8 years, a site whose follow-up ends after one had an interval of 0.72 to 0.98 for a hazard ratio of 0.75, from 25,000 events.
+A family now ends follow-up at the site's own highest released time. That site's interval became 0.71 to 0.77, and that of five sites went from 0.66 to 0.86 to 0.74 to 0.78. The second run also had a tighter floor for main effects, which was not isolated.
+
+### Dates
+
+A date is one continuous variable that always has a profile. A second variable for its month separated two seasonal variables in the earlier search, but adds a node and an edge that nobody asked for. Harmonics among the date's own moment features
+lost a true edge there. A fit adjusts for harmonics, with `list_season_features`.
+
+### A common scale, rejected
+
+`Curve` features are standardized by each site, so common coefficients misfit where populations differ. Hinges at pooled quantiles, in recorded units, do not. The table has the percentage of a J-shaped effect that 8 features with common coefficients leave unexplained,
+over 12 sites (`feature_designs.py`).
 
 | Sites | Site curves | Common splines |
 |---|---|---|
@@ -165,32 +251,8 @@ The table has the percentage of a J-shaped effect that 8 features with common co
 | Means differ by 0.3 deviations | 4.90 | 0.04 |
 | Calibration differs by 6% | 0.18 | 2.47 |
 
-So age should have splines, and laboratory values curves. Marginals cannot tell the last two cases apart, so the dictionary must declare a common scale. With 3 features, curves are
-better except where populations differ. Neither basis fits a threshold: 10% to 17% remains.
-
-**Noise that falls with rho** (`moment_features.py`). The moments' `max_jump` ignored rho, so the floor held up the noise of every sum. It now follows the price. The table has the noise on a standardized sum
-of two common, median and rare variables, with 120 variables. A rare pair cannot gain, because the floor is a count of records, and at the higher prices it loses.
-
-| `search_rho` | Version 3 | Version 4 |
-|---|---|---|
-| 0.125 | 766, 769, 952 | 766, 770, 952 |
-| 0.5 | 498, 500, 619 | 374, 396, 909 |
-| 1.75 | 528, 530, 655 | 180, 265, 820 |
-
-A constant of 0.3 instead of 0.22 gave 407, 428, 725 at rho 0.5. On 120 binary variables it gained only 16% from four times the rho, against 50%, so 0.22 stays.
-
-**`applies_if`** (`subgroups.py`). `SubgroupTable` removes a value from each record that is outside the subgroup or lacks the selector. Exports with zeros and with blanks then give the same bytes.
-It has not been run through the effect estimator's tests.
-
-**Dates** (`dates.py`). A date gives two variables: its days, and its month as a category. Today's search then separates two variables with a shared season of 12 or 20 years.
-The first attempt put harmonics among the date's own moment features. It lost a true edge in one case and left all three pairs unresolved in the other. Cosine and sine as variables of their own separated the pair in 9 of 9 searches,
-but add two nodes that nobody can interpret. A family can also adjust for harmonics, with `list_season_features`.
-
-**Events and counts** (`person_time.py`). The log link takes an exposure. Follow-up ends at an event, so the exposure is part of the outcome, and no weight depends on it.
-Newton steps reach statsmodels' Poisson fit within 0.1 standard errors. With half the follow-up among the treated, a drug without effect has a z under -15 in a logistic family and within 3 in a Poisson one.
-The baseline hazard is constant; a piecewise one is not built.
-These checks are without noise. With it, the work on fitted effects found rate ratios 4 to 12 times too wide, because the floor allows for fitted values up to 4. A cap of 0.5, applied as a weight,
-gave 1.15 to 1.66 times (`fitted-effects.md`). That change, and a filter on rows for effects in subgroups, must precede the freezing of the query.
+Marginals cannot tell the last two cases apart, so the dictionary had a column `common_scale`. But whole searches gained nothing (`hub_splines.py`). In 18 studies where age confounds eight variables, curves gave 174 of 180 true edges `adjacent` and no other pair.
+Splines gave 173, and 4 false pairs `unresolved`. The test's own steps at each site presumably remove that misfit. The column was removed.
 
 ## Wrong guesses
 
@@ -200,24 +262,5 @@ gave 1.15 to 1.66 times (`fitted-effects.md`). That change, and a filter on rows
 - *Tested scores need the first claim on a full cell.* Reserving 40% to 80% for them raised the noise on rare pairs from 1.84 to between 1.98 and 2.30. Spending the rho that the floor frees gained nothing either.
 - *Powers of the linear predictor are a cheap test of the link.* They evaded the floor (1.7), and the method confirmed 83.9% of the edges with them and 84.5% without. They were removed.
 - *One least count can gate all pairs of optional variables.* A single empty pair then erased a fifth of the method's tests.
-
-## Steps to land it
-
-All of them belong to one change of `ANSWER_CODE_VERSION`, together with `epochs.md`.
-
-1. Move `records.py` to `protocol/family_queries.py`, and add `FamilyQuery` to `protocol.queries.Query`. Move the other files of the first table to `queries/family/`, and register `FamilyKind`. Pin the new names in `tests/formats`.
-2. Merge `lanes.py` into `numerics/simd.py`, and move `queries/regression/products.py` to `numerics/`. Make public the four helpers that `features.py` imports from `queries/features.py`.
-   Let `pair_gate.py` and `complete_cases.py` share their test of nested sets.
-3. Take rho and the floor share from the price table instead of `kind.py`, allow one query in each round, and delete `Releaser._check_total_precision`, which refuses a second round.
-   The `count_unit` that `release.py` passes already suits `FlooredMechanism`. The gate's counts are not released, but would be floored by it unless they pass a `count_unit` of 0.
-4. Delete `pooled.py`: `PooledSites.get_answers` then serves the query. Add a family to the site's warm-up, so that the kernels are compiled on approval.
-5. Wrap the table in `SubgroupTable` in `executor.compute_answers`, for the marginals and moments. The family pass wraps the raw table itself, because it distinguishes outside from missing.
-   **Add the cohort's subgroups to its id.** Answers now depend on them, so a changed declaration would otherwise contradict the ledger's commitments. Declaring one then costs a refresh, which the manual must say.
-   Delete the detection of zeros and checkboxes in `independence/` and `effects/`.
-6. Pass `compute_max_jump` to `build_feature_maps`, and put the value in the moment answer, since three readers rebuild the maps. `limit_jump` is then not needed.
-7. Add the types `date`, `event` and `count`, the columns `time` and `horizon`, and a flag for a common scale to the dictionary. Call `convert_dates` and `truncate_follow_up` when a cohort is frozen.
-   Treat the edge between a date and its month as declared, but not as a derivation: a test given the days would then call the month independent of everything. Keep a `time` column out of the graph.
-8. Make the method's plans fit. A query repeats each feature in every family, so list the distinct features once: a ledger entry holds 4 MB, and 5 MB takes 40 s at 1 Mbit/s.
-   Then either ask fewer and smaller families, or let a large site answer from a keyed random sample. A sample of 5 million rows would take about 14 s. Select it when the cohort is frozen, by the keyed hash of the patient's identifier:
-   a cohort id ignores the order of the rows, and a hash of the values would keep or drop equal records together. Forty such samples leave a sampling error of 0.00007 on a complete pair, against a `min_effect` of 0.002.
-   The privacy noise on a site's means grows tenfold at 50 million rows, and the cost in edges is not measured.
+- *Passing `max_jump` to each feature is enough.* The floor depends on the jump of all of a variable's features together.
+- *A continuous variable that looks flat has many values.* One with two equally frequent values looks flat too. A variable with a tie gets no profile.
