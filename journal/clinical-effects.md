@@ -1,5 +1,7 @@
 # Signed effects in clinical units
 
+Since 0.8.0 the moments give only unadjusted effects, and [fitted models](fitted-effects.md) the adjusted ones. What follows about covariates describes deleted code.
+
 ## Problem
 
 A test's effect is a magnitude, so a correlation of -0.28 printed as 0.274, and the forest plot guessed a sign. Odds ratios

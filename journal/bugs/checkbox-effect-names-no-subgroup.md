@@ -24,3 +24,5 @@ Nor are zeros in under 2% of the records. A checkbox that lacks twice as many re
 A mask for a selector with one level would show them, but changes the answers.
 
 **Tests.** The five tests after `estimate_checkbox_effect` in `tests/effects/test_validity.py`. The fourth is the open case, and is expected to fail.
+
+**Replaced in 0.8.0.** Sites now apply `applies_if` to each record, so the detection and the tests named above are deleted. `tests/effects/test_subgroups.py` checks that values outside a subgroup change nothing.

@@ -13,3 +13,5 @@ In a sweep with 30 covariates, the largest error of a slope of 0.8 at those site
 Leaving it out kept an error of 0.04 for a true 0.
 
 **Test.** `test_noise_of_many_covariates_does_not_inflate_a_slope`.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md), and no longer from the moments. The tests remain.

@@ -17,3 +17,5 @@ In sweeps of 160 and 100 effects, 16 and 15 intervals missed before. On unused s
 **Failed attempts.** The error alone left 2 of the 15 misses, and the error of the slope's denominator 1. The allowance for a changed variance is also a seventh larger.
 
 **Tests.** `test_ordinal_confounder_whose_polynomials_span_its_levels_is_subtracted_once` and the next.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md), and no longer from the moments. The tests remain.

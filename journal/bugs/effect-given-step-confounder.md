@@ -15,3 +15,5 @@ At sites with under 4 polynomials the quadratic counts for the interval, and tho
 Nor does one show a season in 20 years (`test_confounding_by_a_season_is_covered`, an expected failure). Add the month as a categorical covariate.
 
 **Test.** `test_confounding_by_a_threshold_of_age_is_covered`.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md), and the code and tests named above are deleted. A threshold of age and a season are tested in `tests/effects/test_validity.py`; a season needs a declared `date`.

@@ -20,3 +20,5 @@ Tests: `test_covariate_in_a_nested_subgroup` and the next.
 
 A further test, by a model, found that this dropped a selector that varies, where an export has zeros outside the subgroup: 0.35 for 0. Comparing
 the marginals' counts failed, since missing values hide the zeros. The selector's mean among the variable's records now decides. Test: `test_selector_stays_a_covariate_if_the_export_has_values_outside_the_subgroup`.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md), and no longer from the moments. The tests remain.

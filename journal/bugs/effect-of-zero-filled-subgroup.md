@@ -21,3 +21,5 @@ That does not repair a numeric outcome, whose slope is still divided by the expo
   **Failed attempt:** fitting the value on more points within the subgroup narrowed some intervals, but left 9 of the misses.
 
 **Tests.** `test_exposure_whose_zeros_lie_far_from_its_values_is_refused`, the one before it, and the two `test_zeros_outside_a_subgroup_` tests in `tests/effects/test_validity.py`.
+
+**Replaced in 0.8.0.** Sites now apply `applies_if` to each record, so the detection and the tests named above are deleted. `tests/effects/test_subgroups.py` checks that values outside a subgroup change nothing.

@@ -42,3 +42,5 @@ before, they reached 96. Test: `test_rare_cell_that_noise_empties_gives_no_extre
 
 A further test, by a model, found that the limit of 2.5 applied per unit, so an exposure such as a specific gravity lost its odds ratio. It now applies per
 deviation. Test: `test_odds_ratio_does_not_depend_on_the_exposures_unit`.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md), and the synthetic population is deleted. The tests remain.

@@ -37,3 +37,5 @@ Missing at random, it grew from 0.16 to 0.2, or to about 0.7 at 50%. In the inde
 **Fix.** Only the shift that the complete covariates leave unexplained counts. All 12 are covered. Without age as a covariate, the refusal names the covariates and suggests such a variable.
 
 **Tests.** In `tests/effects/test_validity.py`, from `test_confounder_that_is_recorded_by_the_exposure_or_outcome` to `test_two_covariates_that_are_recorded_by_age`.
+
+**Replaced in 0.8.0.** Adjusted effects now come from [fitted models](../fitted-effects.md) on the complete cases, and the conversion is deleted. The tests remain.

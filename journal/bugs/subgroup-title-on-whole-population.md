@@ -27,3 +27,5 @@ The sweep also showed that an odds ratio per unit of a zero-filled exposure is b
 `outside_variation.py` and all of the estimator's detection of filled columns can be deleted.
 
 **Tests.** `tests/effects/test_filled_subgroups.py`.
+
+**Replaced in 0.8.0.** Sites now apply `applies_if` to each record, so the detection and the tests named above are deleted. `tests/effects/test_subgroups.py` checks that values outside a subgroup change nothing.

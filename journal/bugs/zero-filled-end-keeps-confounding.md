@@ -38,3 +38,5 @@ so the refusal stays. It now states a suspicion, and names the remedy of exporti
 A third test showed that a checkbox can have two levels, a few explicit zeros, or be the outer selector. A selector now counts as one if over 90% of its values lie in the subgroup.
 It also showed a failed attempt: requiring detected zeros at every checkbox site for an effect over all records. One site's missing values hid its zeros, and its effect was given as the subgroup's. That is undone.
 As a further cost, a correct export is refused if its selector is missing mostly within the subgroup.
+
+**Replaced in 0.8.0.** Sites now apply `applies_if` to each record, so the detection and the tests named above are deleted. `tests/effects/test_subgroups.py` checks that values outside a subgroup change nothing.

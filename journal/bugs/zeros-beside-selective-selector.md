@@ -9,3 +9,5 @@ Found by a rerun of an independent test's script with other parameters, by a mod
 **Fix.** A cohort with values outside the subgroup is left out if the variable's mean differs, by four standard errors, in the records with the selector. **Cost:** without another site, the effect is refused.
 
 **Test.** `test_zeros_are_not_adjusted_by_a_selector_that_is_missing_by_its_value` in `tests/effects/test_validity.py`.
+
+**Replaced in 0.8.0.** Sites now apply `applies_if` to each record, so the detection and the tests named above are deleted. `tests/effects/test_subgroups.py` checks that values outside a subgroup change nothing.
