@@ -180,7 +180,7 @@ Letting a large site answer from a keyed sample of its patients was not built.
 A profile is the sum of every variable's first feature over 128 bins of a date, or of another flat variable. Its sensitivity and floor arguments are in `profile/release.py`. With 300 variables and two profiles, the pass takes 0.6 microseconds a row.
 
 A gate for each bin would need, by calculation, about 100,000 records at a site, and seasons matter most at small ones. So a site releases 80 cosine coefficients, each of which covers all records that have both variables, and gates that pair.
-Omitting the high frequencies also lowers the floor's noise by a quarter, because a move to the next bin is mostly high frequencies. With 80, a season of 45 years gave a false edge, so a date of over 33 years gets 120.
+Omitting the high frequencies also lowers the floor's noise by a quarter, because a move to the next bin is mostly high frequencies. With 80, a season of 45 years gave a false edge, so a date of over 29 years gets 120.
 
 ### Noise that falls with rho
 

@@ -15,7 +15,8 @@ from fedcausal.numerics.linear_algebra import compute_norm, multiply, orthonorma
 from fedcausal.protocol.family_queries import Spline
 from fedcausal.queries.profile.answer import BIN_COUNT, Profile
 
-_FREQUENCY_COUNT = 64
+# The sites' ranges differ a little, so their highest frequencies are not used.
+_SPARE_FREQUENCY_COUNT = 16
 _MAX_SHAPE_COUNT = 3
 # Pure noise exceeds a singular value of its expected maximum plus this with a probability under 1e-4.
 _SINGULAR_VALUE_MARGIN = 3.0
@@ -55,8 +56,9 @@ def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
     if not (profiles := [profile for profile in profiles if profile.row_counts.any()]):
         return None
     lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0)
-    cosines = Shapes(float(lower), float(upper), np.eye(_FREQUENCY_COUNT))
-    weighted_sums, precisions = np.zeros((_FREQUENCY_COUNT, 1)), np.full(1, 1e-12)
+    count = max(profile.frequency_count for profile in profiles) - _SPARE_FREQUENCY_COUNT
+    cosines = Shapes(float(lower), float(upper), np.eye(count))
+    weighted_sums, precisions = np.zeros((count, 1)), np.full(1, 1e-12)
     for profile in profiles:
         values, row_count = cosines.evaluate(profile.bin_centers), max(profile.row_counts.sum(), 1.0)
         powers = np.vander(np.linspace(-1, 1, BIN_COUNT), 4)

@@ -43,6 +43,7 @@ class Profile(NamedTuple):
     # By variable: the deviation of the noise on a sum, and the share of the rows that have the variable.
     noises: Floats
     observed_shares: Floats
+    frequency_count: int
 
 
 @cache
@@ -68,5 +69,7 @@ def decode_profiles(
         shares[indices] = own_shares
         centers = lower + (upper - lower) * ((np.arange(BIN_COUNT) + 0.5) / BIN_COUNT)
         noises = arrays["noise_deviation"][0] / units
-        profiles[index] = Profile(centers, sums[:, index] / FEATURE_UNIT, sums / units, noises, shares)
+        profiles[index] = Profile(
+            centers, sums[:, index] / FEATURE_UNIT, sums / units, noises, shares, len(coefficients)
+        )
     return profiles

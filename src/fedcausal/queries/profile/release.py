@@ -46,7 +46,7 @@ Integers = NDArray[np.int64]
 
 _GATE_RHO_SHARE = 0.08
 # Beyond this range, a season and the frequencies for its phase exceed the first of `FREQUENCY_COUNTS`.
-_MAX_SHORT_DAY_COUNT = 33 * 365
+_MAX_SHORT_DAY_COUNT = 29 * 365
 _SUM_RHO_SHARE = 1 - _GATE_RHO_SHARE
 # The central 98% of a uniform distribution are 1.44 times as wide as the central 68%; of a normal one, 2.34.
 _MAX_WIDTH_RATIO = 1.7
