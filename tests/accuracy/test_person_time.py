@@ -55,7 +55,19 @@ def create_date_case(year_count):
     return Case(generate_columns, "day>x day>y", dates=("day",))
 
 
-@pytest.mark.parametrize("year_count", [3, 20, 32, 45])
+@pytest.mark.parametrize(
+    "year_count",
+    [
+        3,
+        20,
+        32,
+        45,
+        pytest.param(
+            60,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile has too few bins"),
+        ),
+    ],
+)
 def test_season_of_a_date_gives_no_false_claim(year_count):
     case = create_date_case(year_count)
     assert find_errors(case, search_case(case, (100_000,) * 3).graph).keys() <= {"unresolved"}
