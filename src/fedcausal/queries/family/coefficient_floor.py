@@ -12,8 +12,12 @@ product of their d_a and the largest n-th derivative of F. For each set W of reg
 - With fewer, the other variables follow their marginals, and the derivative is its mean over a normal
   predictor.
 
-Under the log link, the response has a weight that is a function of the predictor too. So each set is also
-measured together with the response, whose jump multiplies the contrast of that weight.
+A spline can be constant on the real values, and then shifts the predictor as the intercept does. So each
+term outside W adds its largest possible offset to the predictor.
+
+Under the log link, the response has a weight that is a function of the predictor too, and the exposure
+multiplies F. So each set is also measured together with each of these two variables, whose jump multiplies
+the contrast of the weight or of F.
 
 That mean, and the deviation that stands for a term outside W, are estimates rather than bounds.
 `measurements/aimed_plans.py` checks the result against the real sums of plans that aim at a cell.
@@ -28,8 +32,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.queries.family.features import Floats
-from fedcausal.queries.family.models import Model
+from fedcausal.queries.family.features import FeatureTable, Floats
+from fedcausal.queries.family.models import Model, get_largest_value
 from fedcausal.queries.family.noise_floor import (
     ABSENT,
     CellLoads,
@@ -135,21 +139,24 @@ def _list_sets(variable_count: int) -> NDArray[np.intp]:
 
 
 def _measure_model(model: Model, own: Precisions, indices: dict[str, int]) -> _Loads:
-    loads = _measure_sets(model, own, indices, has_response=False)
+    loads = _measure_sets(model, own, indices, None)
     if model.family.link != "log":
         return loads
-    other = _measure_sets(model, own, indices, has_response=True)
+    outcomes = filter(None, (model.response, model.exposure))
+    parts = [loads, *(_measure_sets(model, own, indices, outcome) for outcome in outcomes)]
     return _Loads(
-        np.concatenate([loads.keys, other.keys]),
-        np.concatenate([loads.masks, other.masks]),
-        np.concatenate([loads.is_loaded, other.is_loaded]),
+        np.concatenate([part.keys for part in parts]),
+        np.concatenate([part.masks for part in parts]),
+        np.concatenate([part.is_loaded for part in parts]),
         loads.score_classes,
-        np.concatenate([loads.values, other.values], axis=2),
+        np.concatenate([part.values for part in parts], axis=2),
     )
 
 
-def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_response: bool) -> _Loads:
-    """With `has_response`, the cell of each set also has the response."""
+def _measure_sets(
+    model: Model, own: Precisions, indices: dict[str, int], outcome: FeatureTable | None
+) -> _Loads:
+    """The cell of each set also has the variable of `outcome`, which is the response or the exposure."""
     names = sorted({factor.variable for term in model.terms for factor in term.factors})
     positions = {name: position for position, name in enumerate(names, 1)}
     variables = np.array(
@@ -166,12 +173,18 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_re
         changes[positions[name], 0] = min(changes[positions[name], 0], limit)
     sets = _list_sets(len(names))
     padding = ((sets == 0) << np.arange(_SET_SIZE)).sum(axis=1)
-    fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, has_response)
 
     has_variable = (variables.T[:, None] == np.arange(len(names) + 1)[:, None]).any(axis=0).astype(np.uint8)
     has_variable[0] = 0
     masks = has_variable[sets[:, 0]] | has_variable[sets[:, 1]] << 1 | has_variable[sets[:, 2]] << 2
     is_inside = np.bitwise_count(masks) == np.count_nonzero(variables, axis=1)
+    offsets = jumps * [
+        max((item.max_offset / item.jump for item in term.factors), default=0.0) for term in model.terms
+    ]
+    shifts = np.zeros(len(sets))
+    for index in np.flatnonzero(coefficients * offsets):
+        shifts += coefficients[index] * offsets[index] * (masks[:, index] == 0)
+    fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, shifts, outcome)
     masks |= padding.astype(np.uint8)[:, None]
     bins = (np.arange(len(sets))[:, None] + len(sets) * masks.astype(np.intp)).ravel()
 
@@ -190,7 +203,7 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_re
     ]
     free_values = np.maximum(deviations * correlations, means)
     score_classes = np.where(means > 0, _UNCENTERED_SCORES, _SCORES)
-    information = sum_by_mask(own.information, deviations)
+    information = sum_by_mask(own.information, np.maximum(deviations, offsets))
     loads = np.zeros((len(_PRIORITIES), *information.shape))
     for index in (_SCORES, _UNCENTERED_SCORES):
         # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
@@ -207,15 +220,16 @@ def _measure_sets(model: Model, own: Precisions, indices: dict[str, int], has_re
         np.cumsum(fitted_contrasts * complements, axis=0)[-1]
     )
     members = np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets]
-    if has_response:
-        members = np.pad(members, ((0, 0), (0, 1)), constant_values=indices[model.response.variable])
+    if outcome:
+        members = np.pad(members, ((0, 0), (0, 1)), constant_values=indices[outcome.variable])
+    if outcome is model.response:
         # `noise_floor.py` has the response's own cell.
         loads[:, :, 0] = 0
     return _Loads(encode_sets(members), masks, is_inside | (free_values > 0), score_classes, loads)
 
 
 def _bound_derivatives(
-    model: Model, total_step: Floats, is_triple: NDArray[np.bool_], has_response: bool
+    model: Model, total_step: Floats, is_triple: NDArray[np.bool_], outcome: FeatureTable | None
 ) -> Floats:
     """Return bounds with the axes (residual or variance function, order from 0 to 3, set).
 
@@ -243,14 +257,19 @@ def _bound_derivatives(
         weights = limit_derivatives(
             _WEIGHT_DERIVATIVES[1:], _WEIGHT_TAIL_FACTORS[:, None] * (ratios * ratios)
         )
-        if has_response:
+        if outcome is model.response:
             derivatives[0, 1:] = model.response.jump * weights
             return derivatives
         derivatives[:] = limit_derivatives(
             limit * _WEIGHT_DERIVATIVES, _exponentiate(total_step + spread + intercept)
         )
-        derivatives[0, 1:] += mean * weights
+        if outcome:
+            return derivatives * (outcome.jump / get_largest_value(outcome))
+        derivatives[0, 1:] += (mean + model.response.max_offset) * weights
         fitted, max_misfit = _exponentiate(intercept + np.array([0.0, spread])), max(limit, mean)
+        if model.exposure:
+            # The exposure can lower the fitted value to 0.
+            fitted = np.append(fitted, 0.0)
     misfit = np.abs(fitted - mean).max() + derivatives[0, 1] * total_step
     derivatives[0, 0] = np.where(is_triple, max_misfit, np.minimum(misfit, max_misfit))
     derivatives[1, 0] = np.maximum(derivatives[1, 0] - model.mean_variance, 0.0)
@@ -276,11 +295,14 @@ def _measure_main_ranges(model: Model) -> dict[str, float]:
 
 
 def _bound_contrasts(
-    model: Model, sets: NDArray[np.intp], changes: Floats, has_response: bool
+    model: Model, sets: NDArray[np.intp], changes: Floats, shifts: Floats, outcome: FeatureTable | None
 ) -> tuple[Floats, Floats]:
-    """Return the contrasts of F and of F' over each mask of each set. Mask 0 has their mean error."""
+    """Return the contrasts of F and of F' over each mask of each set. Mask 0 has their mean error.
+
+    `shifts` bounds the offset that the terms outside each set add to the predictor.
+    """
     steps = np.cumsum(changes, axis=1)[:, -1][sets].T
-    derivatives = _bound_derivatives(model, steps[0] + steps[1] + steps[2], sets[:, -1] > 0, has_response)
+    derivatives = _bound_derivatives(model, steps[0] + steps[1] + steps[2] + shifts, sets[:, -1] > 0, outcome)
     if model.family.link == "logit":
         # The logistic function saturates: 4 tanh(d / 4) is at most this.
         steps = steps / np.sqrt(1 + steps * steps / 24)

@@ -72,6 +72,8 @@ class FeatureTable:
     # The most that the centered feature's mean over the records of a cell may differ from 0 by design. A
     # coordinator can draw a spline that is constant on every value that really occurs.
     max_mean: float = 0.0
+    # The same over all records. It is 0 for a missing indicator, which the released counts center.
+    max_offset: float = 0.0
 
     @cached_property
     def magnitude(self) -> float:
@@ -310,7 +312,7 @@ def _quantize_values(
     integers = np.zeros(CODE_COUNT, np.int16)
     integers[: len(steps)] = steps - round(mean)
     integers[MISSING_CELL] = 0
-    center = least + unit * round(mean)
+    center, max_mean = least + unit * round(mean), min(max_mean, unit * int(np.abs(integers).max()))
     return FeatureTable(
         name,
         period,
@@ -320,7 +322,8 @@ def _quantize_values(
         least + unit * mean,
         deviation,
         max(jump, deviation),
-        min(max_mean, unit * int(np.abs(integers).max())),
+        max_mean,
+        max_mean,
     )
 
 

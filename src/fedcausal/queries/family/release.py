@@ -77,6 +77,9 @@ def build_design(
     selectors = find_selectors(dictionary, variable_names)
     filters = [item for family in query.families for item in family.filters]
     times = decode_time_marginals(dictionary, variable_names, marginal_answer)
+    # The moments have no column of times, so any two may be copies.
+    if len(time_names := used_names.intersection(item.variable.name for item in times)) > 1:
+        copy_counts |= dict.fromkeys(time_names, len(time_names))
     tables = FeatureTables(
         marginals,
         float(marginal_answer["noise_factor"][0]),
