@@ -38,6 +38,8 @@ _MIN_LOADING = 0.1
 # Two causes are independent if they correlate less than this share of the path through a common neighbour,
 # beyond a margin of under the second share. A path cancels an edge by chance about as often as their sum.
 _MAX_PATH_SHARE, _MAX_MARGIN_SHARE = 0.02, 0.1
+# So many effects with one common factor are evidence enough, even if the margin is wider.
+_MIN_CLIQUE_SIZE = 6
 _MAX_NEIGHBOUR_COUNT = 16
 
 
@@ -164,10 +166,10 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
     for a, b in np.argwhere(np.triu(multiply(is_close, is_close) > 0, 1)).tolist():
         is_effect = is_strong[a] & is_strong[b] & (is_linked[a] | is_linked[b])
         paths, margin = np.abs(first[a] * first[b]), 2 * errors[starts[a], starts[b]]
-        is_effect &= (abs(first[a, b]) - margin < _MAX_PATH_SHARE * paths) & (
-            margin < _MAX_MARGIN_SHARE * paths
-        )
+        is_effect &= (abs(first[a, b]) - margin < _MAX_PATH_SHARE * paths) & (margin < paths)
         is_effect[[a, b]] = False
+        if is_effect.sum() < _MIN_CLIQUE_SIZE:
+            is_effect &= margin < _MAX_MARGIN_SHARE * paths
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
         if not _is_dense(is_parent, (a, b), effects):
             continue

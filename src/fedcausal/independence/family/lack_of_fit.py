@@ -7,13 +7,15 @@ from itertools import combinations
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import IndexedFamily, is_strong_product
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
 from fedcausal.numerics.linear_algebra import compute_norm
 
 # Bounds the factor by which the products of a family are extrapolated to those that it omits.
 _MAX_OMITTED_PRODUCT_RATIO = 10.0
 # ADJUSTMENT_RATIO covers a conditioner whose features omit less than this share of it.
 _MIN_OMITTED_SHARE = 0.03
+# An optional conditioner with fewer values than this share gets a predicted path.
+_MIN_MEASURED_SHARE = 0.1
 # Merged levels may act on both ends of a pair if the released levels correlate this much with each.
 _MIN_LEVEL_CORRELATION = 0.05
 
@@ -78,18 +80,22 @@ def list_uncertain_groups(
 def predict_omitted_path(
     summary: Summary, family: IndexedFamily, variable: int, given: frozenset[int]
 ) -> float:
-    """Return the part of the paths through `given` that clipped tails and merged levels leave.
+    """Return the part of the paths through `given` that sparse values, clipped tails and merged levels leave.
 
     What they omit need not have the sign of the path that the features show.
     """
-    total = 0.0
+    child, total = family.response.variable, 0.0
+    for item in sorted(given & family.variables - family.required):
+        # The terms of a variable that few records have are too noisy to measure its path.
+        if (share := summary.observed_shares[[child, *family.required], item].max()) < _MIN_MEASURED_SHARE:
+            total += (1 - share) * abs(compute_shifts(summary, variable, child, given)[item])
     for item in sorted(given & family.variables):
         share = family.bases[item].omitted_share
         if not family.bases[item].is_truncated or share < _MIN_OMITTED_SHARE:
             continue
         first, second = (
             min(compute_norm(compute_correlations(summary, end, item, given - {item})[0]), 0.95)
-            for end in (variable, family.response.variable)
+            for end in (variable, child)
         )
         path = share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
         if not summary.is_categorical(item):

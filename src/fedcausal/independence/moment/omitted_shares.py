@@ -10,7 +10,6 @@ from fedcausal.independence.strata import Stratum
 from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import build_feature_maps
 from fedcausal.queries.marginal.answer import (
     LOWER_INDEX,
@@ -33,27 +32,35 @@ def pool_omitted_shares(
 ) -> Floats:
     """Return `Basis.omitted_share` by variable, averaged over the records."""
     sums, counts = np.zeros((2, len(dictionary.names)))
-    is_categorical = np.array([item.type == "categorical" for item in dictionary.variables])
     for stratum, item, answer in zip(strata, moments, marginal_answers, strict=True):
-        held = np.flatnonzero(item.positions != ABSENT)
-        # The tail weight of a level contrast is twice the odds of a merged level.
-        merged_odds = item.tail_weights[item.starts[item.positions[held]]] * is_categorical[held] / 2
-        clipped_shares = measure_clipped_shares(dictionary, stratum.cohort, answer)[held]
-        sums[held] += item.record_count * (merged_odds + clipped_shares)
-        counts[held] += item.record_count
+        variables = list(map(dictionary.get_variable, stratum.cohort.variable_names))
+        marginals = decode_marginals(variables, answer)
+        clipped_shares = _measure_clipped_shares(marginals, answer)
+        for marginal, share in zip(marginals, clipped_shares, strict=True):
+            index = dictionary.get_index(marginal.variable.name)
+            if (position := item.positions[index]) == ABSENT:
+                continue
+            start, stop = item.starts[position : position + 2]
+            if marginal.variable.type == "categorical":
+                # The tail weight of a level contrast is twice the odds of a merged level.
+                share = item.tail_weights[start] / 2
+            elif stop - start == 1 and item.tail_weights[start] and not marginal.variable.is_discrete:
+                # A tied value has left the polynomials within the noise, so the shape of the tail is unknown.
+                share = max(share, _measure_tail_length(marginal) ** 2)
+            sums[index] += item.record_count * share
+            counts[index] += item.record_count
     return np.asarray(sums / np.maximum(counts, 1))
 
 
-def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
-    """Return, by variable of the dictionary, the share of its variance that lies among its clipped values.
+def _measure_clipped_shares(marginals: Sequence[Marginal], marginal_answer: Arrays) -> Floats:
+    """Return for each of `marginals` the share of the variance that lies among its clipped values.
 
     The features are constant there, so no test adjusts for the differences among those values. The share is 0
     if under 1% of the values are clipped on either side, which the bias bound allows for.
     """
-    marginals = decode_marginals(list(map(dictionary.get_variable, cohort.variable_names)), marginal_answer)
     indices = [index for index, marginal in enumerate(marginals) if _has_long_tail(marginal)]
     feature_maps = build_feature_maps(marginals, marginal_answer, indices)
-    shares, probabilities = np.zeros(len(dictionary.names)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
+    shares, probabilities = np.zeros(len(marginals)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
     for index, feature_map in zip(indices, feature_maps, strict=True):
         marginal, grid, table = marginals[index], feature_map.grid, feature_map.table[0].astype(np.int64)
         assert grid is not None
@@ -63,15 +70,14 @@ def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answ
             # The sums are exact integers.
             squares = (_POINT_COUNT * table[codes] - table[codes].sum()) ** 2
             clipped = squares[np.isin(table[codes], limits) & (codes < grid.cell_count)]
-            shares[dictionary.get_index(marginal.variable.name)] = (
-                clipped.sum() / max(squares.sum(), 1) * _measure_tail_length(marginal) ** 2
-            )
+            shares[index] = clipped.sum() / max(squares.sum(), 1) * _measure_tail_length(marginal) ** 2
     return shares
 
 
 def _measure_tail_length(marginal: Marginal) -> float:
     """Return from 0 to 1 how far the outer quantiles lie beyond the central 90%, on a logarithmic scale."""
-    distances = np.abs(marginal.quantiles - marginal.quantiles[MEDIAN_INDEX]) + 1e-30
+    center = 0.0 if marginal.zero_count else marginal.quantiles[MEDIAN_INDEX]
+    distances = np.abs(marginal.quantiles - center) + 1e-30
     ratio = max(distances[0], distances[-1]) / max(distances[2], distances[-3])
     return float(np.clip(compute_log(ratio) / _MAX_LOG_TAIL_RATIO, 0, 1))
 
