@@ -166,10 +166,11 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
     for a, b in np.argwhere(np.triu(multiply(is_close, is_close) > 0, 1)).tolist():
         is_effect = is_strong[a] & is_strong[b] & (is_linked[a] | is_linked[b])
         paths, margin = np.abs(first[a] * first[b]), 2 * errors[starts[a], starts[b]]
-        is_effect &= (abs(first[a, b]) - margin < _MAX_PATH_SHARE * paths) & (margin < paths)
         is_effect[[a, b]] = False
+        excess = abs(first[a, b]) - _MAX_PATH_SHARE * paths
+        is_effect &= (excess < 2 * margin) & (margin < paths)
         if is_effect.sum() < _MIN_CLIQUE_SIZE:
-            is_effect &= margin < _MAX_MARGIN_SHARE * paths
+            is_effect &= (excess < margin) & (margin < _MAX_MARGIN_SHARE * paths)
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
         if not _is_dense(is_parent, (a, b), effects):
             continue

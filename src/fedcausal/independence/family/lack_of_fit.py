@@ -87,8 +87,8 @@ def predict_omitted_path(
     child, total = family.response.variable, 0.0
     for item in sorted(given & family.variables - family.required):
         # The terms of a variable that few records have are too noisy to measure its path.
-        if (share := summary.observed_shares[[child, *family.required], item].max()) < _MIN_MEASURED_SHARE:
-            total += (1 - share) * abs(compute_shifts(summary, variable, child, given)[item])
+        if summary.observed_shares[[child, *family.required], item].max() < _MIN_MEASURED_SHARE:
+            total += parameters.IMPUTATION_RATIO * abs(compute_shifts(summary, variable, child, given)[item])
     for item in sorted(given & family.variables):
         share = family.bases[item].omitted_share
         if not family.bases[item].is_truncated or share < _MIN_OMITTED_SHARE:

@@ -10,6 +10,7 @@ from fedcausal.independence.strata import Stratum
 from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import build_feature_maps
 from fedcausal.queries.marginal.answer import (
     LOWER_INDEX,
@@ -35,8 +36,8 @@ def pool_omitted_shares(
     for stratum, item, answer in zip(strata, moments, marginal_answers, strict=True):
         variables = list(map(dictionary.get_variable, stratum.cohort.variable_names))
         marginals = decode_marginals(variables, answer)
-        clipped_shares = _measure_clipped_shares(marginals, answer)
-        for marginal, share in zip(marginals, clipped_shares, strict=True):
+        clipped_shares = measure_clipped_shares(dictionary, stratum.cohort, answer)
+        for marginal in marginals:
             index = dictionary.get_index(marginal.variable.name)
             if (position := item.positions[index]) == ABSENT:
                 continue
@@ -44,23 +45,27 @@ def pool_omitted_shares(
             if marginal.variable.type == "categorical":
                 # The tail weight of a level contrast is twice the odds of a merged level.
                 share = item.tail_weights[start] / 2
-            elif stop - start == 1 and item.tail_weights[start] and not marginal.variable.is_discrete:
-                # A tied value has left the polynomials within the noise, so the shape of the tail is unknown.
-                share = max(share, _measure_tail_length(marginal) ** 2)
+            elif marginal.variable.is_discrete:
+                share = 0.0
+            else:
+                # If a tied value leaves the polynomials within the noise, the shape of the tail is unknown.
+                is_unknown = stop - start == 1 and item.tail_weights[start] > 0
+                share = max(clipped_shares[index], float(is_unknown)) * _measure_tail_length(marginal) ** 2
             sums[index] += item.record_count * share
             counts[index] += item.record_count
     return np.asarray(sums / np.maximum(counts, 1))
 
 
-def _measure_clipped_shares(marginals: Sequence[Marginal], marginal_answer: Arrays) -> Floats:
-    """Return for each of `marginals` the share of the variance that lies among its clipped values.
+def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
+    """Return, by variable of the dictionary, the share of its linear feature's variance that is clipped.
 
     The features are constant there, so no test adjusts for the differences among those values. The share is 0
     if under 1% of the values are clipped on either side, which the bias bound allows for.
     """
+    marginals = decode_marginals(list(map(dictionary.get_variable, cohort.variable_names)), marginal_answer)
     indices = [index for index, marginal in enumerate(marginals) if _has_long_tail(marginal)]
     feature_maps = build_feature_maps(marginals, marginal_answer, indices)
-    shares, probabilities = np.zeros(len(marginals)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
+    shares, probabilities = np.zeros(len(dictionary.names)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
     for index, feature_map in zip(indices, feature_maps, strict=True):
         marginal, grid, table = marginals[index], feature_map.grid, feature_map.table[0].astype(np.int64)
         assert grid is not None
@@ -70,7 +75,7 @@ def _measure_clipped_shares(marginals: Sequence[Marginal], marginal_answer: Arra
             # The sums are exact integers.
             squares = (_POINT_COUNT * table[codes] - table[codes].sum()) ** 2
             clipped = squares[np.isin(table[codes], limits) & (codes < grid.cell_count)]
-            shares[index] = clipped.sum() / max(squares.sum(), 1) * _measure_tail_length(marginal) ** 2
+            shares[dictionary.get_index(marginal.variable.name)] = clipped.sum() / max(squares.sum(), 1)
     return shares
 
 
