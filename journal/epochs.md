@@ -185,8 +185,27 @@ The first run of seed 203 failed. A site had refreshed between the two rounds of
 Each night it asserts that a pause has no quorum, that every pinned answer is stored, that no patient is in two cohorts, and that a repeat needs no site.
 `test_five_years.py` also shows that hostile requests change no roster, and that other sites' failures change no charge of a site that stays up.
 
-**Not shown:** the method's error limits in the first and the last year, equality with `reference`, and the effect of a departed site's plan on the claims.
-They need the family method on the running cluster.
+### On a real replica
+
+`python -m benchmarks.nightly_cluster --step 4 --site-timeout 8` ran once, with seed 301, before the method's last changes. It has one replica, and the real services of 10 sites in threads.
+The `registry` scenario has 12 variables and a million records, which double. Every site refreshes quarterly and is absent on 2% of the nights. One joins late, and the largest withdraws. Every fourth night was simulated, which took 29 minutes on 3 cores.
+
+| Measure | Result |
+|---|---|
+| Nights with a graph | 455 of 457. On the other two, an absent site owed an answer, and the rest were no quorum |
+| Roster versions; plans | 49; 18 |
+| Sites excluded for a refused query | None |
+| Most rho of a patient | 0.625 |
+| Most floors of a patient in an epoch; in all | 0.156; 3.12 |
+| Sampled graphs that equal `reference` | 12 of 12, with 52 exploratory searches among the nights |
+| `adjacent` edges in the three samples of the first year; of the last | 9, 11 and 7; 7, 12 and 14 |
+| False `adjacent` edges in all samples | 0 of 104 |
+| `unresolved` edges in a sample | 34 to 47 |
+
+These sites are far below the size that the quarterly price suits, and the true graph has 51 of the 66 possible edges, so most edges stay unresolved. A quarter's additions are under a sixteenth of an export,
+so few were sealed. The run has no fit and no correction within a quarter.
+
+**Not shown:** the method's error limits over many studies in the first and the last year, and the effect of a departed site's plan on the claims.
 
 ## Options
 
