@@ -1,9 +1,10 @@
-"""After a restore, reads conceal the statistics of each pair that an unconfirmed site holds.
+"""After a restore, reads conceal the statistics of each test that depends on an unconfirmed site.
 
 These functions tell such a read from one that differs in any other way from the complete read.
 """
 
 from collections.abc import Callable
+from itertools import combinations
 
 from checker.wire import Json
 
@@ -12,6 +13,8 @@ PairPredicate = Callable[[str, str], bool]
 
 _STATISTICS = ("effect", "effect_lower", "effect_upper", "log_p", "record_count", "heterogeneity")
 _SITE_FLAGS = {"heterogeneous", "site_specific"}
+# The bound of a separation that the site lacks is rounded up to one of these.
+_BOUNDS = (0.0, 0.002, 0.01, 0.02, 0.05, 0.1, 0.2, 1.0)
 
 
 def has_concealed_flag(item: Json) -> bool:
@@ -20,7 +23,7 @@ def has_concealed_flag(item: Json) -> bool:
 
 def is_concealed_test(test: Json, complete: Json, may_conceal: PairPredicate) -> bool:
     key, expected = complete["summary"]["key"], _conceal_summary(complete["summary"])
-    return test == complete | {"summary": expected, "record": ""} and may_conceal(key["x"], key["y"])
+    return test == complete | {"summary": expected, "record": ""} and _is_covered(key, may_conceal)
 
 
 def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) -> bool:
@@ -41,11 +44,19 @@ def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) 
 def _conceal_finding(finding: Json, may_conceal: PairPredicate) -> Json:
     if "source" not in finding:
         concealed = {name: value for name, value in finding.items() if name != "site_specific"}
-        return concealed | {"effect_upper": 1.0} if may_conceal(finding["x"], finding["y"]) else finding
-    if not may_conceal(finding["source"], finding["target"]):
-        return finding
-    test = finding.get("weakest_test")
-    return _conceal_flags(finding) | ({"weakest_test": _conceal_summary(test)} if test else {})
+        if may_conceal(finding["x"], finding["y"]):
+            return concealed | {"effect_upper": 1.0}
+        return finding | {
+            "effect_upper": min(item for item in _BOUNDS if item >= finding.get("effect_upper", 0))
+        }
+    if (test := finding.get("weakest_test")) and _is_covered(test["key"], may_conceal):
+        finding = finding | {"weakest_test": _conceal_summary(test)}
+    return _conceal_flags(finding) if may_conceal(finding["source"], finding["target"]) else finding
+
+
+def _is_covered(key: Json, may_conceal: PairPredicate) -> bool:
+    pairs = combinations([key["x"], key["y"], *key.get("given", ())], 2)
+    return key.get("method") == "family" or any(may_conceal(*pair) for pair in pairs)
 
 
 def _conceal_summary(summary: Json) -> Json:

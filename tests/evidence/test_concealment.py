@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedcausal.client import Client, build_test_key
+from fedcausal.discovery.pipeline import build_graph
 from fedcausal.evidence.bundle.archive import TEST_PREFIX, BundleReader
 from fedcausal.evidence.bundle.stored_answers import StoredAnswers, list_irregular_names
 from fedcausal.evidence.concealment import Concealment
@@ -22,7 +23,10 @@ from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest, decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
+from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
+from fedcausal.simulation.synthetic.model import generate_model
+from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.support.commands import run_command, start_small_cluster
 from tests.support.signed_search import SignedSearch, run_small_search
 
@@ -43,8 +47,12 @@ def test_bundle_has_no_statistic_of_a_pair_that_the_site_holds(search, site, tmp
         batches = [decode_segment(bundle.read_member(name))[0] for name in bundle.list_members(TEST_PREFIX)]
     keys = [key for batch in batches for key in list_keys(batch, graph.variables)]
     assert keys and not any({key.x, key.y} <= site.variable_names for key in keys)
-    is_held = [{edge.source, edge.target} <= site.variable_names for edge in graph.edges]
-    assert [edge.weakest_test.effect is None for edge in graph.edges] == is_held and len({*is_held}) == 2
+    tests = [edge.weakest_test for edge in graph.edges]
+    is_read = [
+        key.method == "family" or len({key.x, key.y, *key.given} & site.variable_names) > 1
+        for key in (test.key for test in tests)
+    ]
+    assert [test.effect is None for test in tests] == is_read and len({*is_read}) == 2
     assert all(s.effect_upper == 1 for s in graph.separated if {s.x, s.y} <= site.variable_names)
 
 
@@ -152,3 +160,68 @@ def test_tests_are_recomputed_if_only_a_withheld_site_shows_a_season(tmp_path):
     assert LocalGraph(path).inspector.describe_test(key).sites == search.inspector.describe_test(key).sites
     search.write_bundle(path, withheld_sites=["laboratory"])
     assert verify_bundle(path, search.trusted_keys).outcome == "failed"
+
+
+@pytest.fixture(scope="module")
+def registry():
+    scenario = get_scenario("registry", site_count=4, variable_count=30, total_row_count=400_000)
+    return SignedSearch(generate_model(scenario, 1))
+
+
+def change_answers(search, array_name, deviation):
+    """Return an inspector without tests, for which each value of one array of site_01 has a random factor."""
+    bodies, generator = {key: answer.body for key, answer in search.answers.items()}, np.random.default_rng(0)
+    for key in bodies:
+        if key.site == "site_01" and array_name in (arrays := decode_arrays(bodies[key])):
+            values = arrays[array_name] * generator.normal(1, deviation, arrays[array_name].shape)
+            bodies[key] = encode_arrays(arrays | {array_name: values.astype(arrays[array_name].dtype)})
+    contents = {compute_digest(content): content for content in search.content.plan_contents}
+    return Inspector(search.roster, StoredAnswers(bodies, contents), DecidedTests(), 1)
+
+
+def list_changed_fields(search, inspector, withheld_sites):
+    """Return the fields in which `inspector` gives a visible test another record than `search` has."""
+    concealment, names = Concealment(search.roster, withheld_sites), set()
+    for batch, stored in map(decode_segment, search.segments):
+        if len(rows := np.flatnonzero(~concealment.find_covered_tests(batch))):
+            records = inspector.decide_batch(batch.select_rows(rows))
+            names.update(name for name in records.dtype.names if (records[name] != stored[rows][name]).any())
+    return names
+
+
+@pytest.mark.parametrize(
+    ("array_name", "deviation"), [("gram", 0.002), ("sums", 0.002), ("level_counts", 0.2)]
+)
+def test_only_coarsened_fields_of_visible_tests_depend_on_the_withheld_site(registry, array_name, deviation):
+    inspector = change_answers(registry, array_name, deviation)
+    assert "effect" in list_changed_fields(registry, inspector, [])
+    assert list_changed_fields(registry, inspector, ["site_01"]) <= {"notable_effect", "path_misfit"}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="`notable_effect` and `path_misfit` keep five bits of pooled statistics"
+)
+def test_no_field_of_a_visible_test_depends_on_the_withheld_site(registry):
+    assert not list_changed_fields(registry, change_answers(registry, "level_counts", 0.2), ["site_01"])
+
+
+def test_bounds_of_pairs_that_the_site_lacks_do_not_show_its_correlations(registry):
+    graph = build_graph(change_answers(registry, "gram", 1e-4), [], SearchSettings())
+    concealment = Concealment(registry.roster, ["site_01"])
+
+    def list_bounds(document):
+        return [
+            item.effect_upper for item in document.separated if not concealment.covers_pair(item.x, item.y)
+        ]
+
+    visible, complete = list_bounds(concealment.conceal_graph(graph)), list_bounds(graph)
+    assert complete != list_bounds(registry.graph)
+    assert visible == list_bounds(concealment.conceal_graph(registry.graph))
+    assert np.greater_equal(visible, complete).all() and np.median(visible) < 1
+
+
+def test_batches_and_keys_have_the_same_concealed_tests(registry):
+    concealment = Concealment(registry.roster, ["site_01", "site_02"])
+    for batch, _ in map(decode_segment, registry.segments):
+        keys = list_keys(batch, registry.graph.variables)
+        assert concealment.find_covered_tests(batch).tolist() == list(map(concealment.covers_test, keys))

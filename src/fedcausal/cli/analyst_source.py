@@ -101,13 +101,15 @@ class FileSource:
         )
 
     def get_stability(self) -> list[EdgeStability]:
-        return assess_edges(self.document, self._graph.inspector)
+        concealment = Concealment(self._graph.roster, self._graph.withheld_sites)
+        return assess_edges(self.document, self._graph.inspector, concealment)
 
     def decide_tests(self, keys: Sequence[TestKey], thresholds: Thresholds) -> list[TestSummary]:
         concealment = Concealment(self._graph.roster, self._graph.withheld_sites)
-        if key := next((key for key in keys if concealment.covers_pair(key.x, key.y)), None):
+        if key := next((key for key in keys if concealment.covers_test(key)), None):
             raise InputError(
-                f"the bundle cannot test {join_names([key.x, key.y])}: a site that holds both is withheld"
+                f"the bundle cannot test {join_names([key.x, key.y])}: a site whose answers the test reads "
+                "is withheld"
             )
         return [test.summary for test in self._graph.inspector.decide_tests(keys, thresholds)]
 

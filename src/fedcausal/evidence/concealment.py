@@ -2,21 +2,23 @@
 
 A statistic over several sites is not safe either: the other sites' answers can be subtracted from it. So the
 rule is by pair. If a withheld site holds both variables, only the pair's verdicts, marks and support remain.
+
+The tests of other pairs read the summary that is pooled over all sites. So a moment test is also concealed if
+the site holds any two of its variables, and every family test is. A separation's bound is rounded up.
 """
 
 from collections.abc import Collection
-from typing import TYPE_CHECKING, TypeVar
+from itertools import combinations
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestSummary
+from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
-
-if TYPE_CHECKING:
-    from fedcausal.protocol.tester import TestBatch
+from fedcausal.protocol.tester import Method, TestBatch
 
 CONCEALED_FLAG = "concealed"
 _FLAGS_ABOUT_SITES = ("heterogeneous", "site_specific")
@@ -30,6 +32,9 @@ STANDARD_THRESHOLDS_TEXT = (
     "max_undetected_effect"
 )
 
+# The first test code version whose tests read the pooled summary.
+_FIRST_POOLED_VERSION = 8
+
 FindingT = TypeVar("FindingT", bound=Edge | Separation)
 
 
@@ -37,6 +42,7 @@ class Concealment:
     def __init__(self, roster: Roster | None = None, withheld_sites: Collection[str] = ()) -> None:
         sites = [site for site in roster.sites if site.name in withheld_sites] if roster else []
         self.withheld_sites = tuple(site.name for site in sites)
+        self._is_pooled = bool(roster and sites and roster.test_code_version >= _FIRST_POOLED_VERSION)
         # For each variable of the dictionary, in order: the bitset of the withheld sites that hold it.
         self._holders = dict.fromkeys(roster.dictionary.names if roster else (), 0)
         for index, site in enumerate(sites):
@@ -46,14 +52,26 @@ class Concealment:
     def covers_pair(self, x: str, y: str) -> bool:
         return bool(self._holders.get(x, 0) & self._holders.get(y, 0))
 
-    def find_covered_tests(self, batch: "TestBatch") -> NDArray[np.bool_]:
-        if not self.withheld_sites:
-            return np.zeros(len(batch), bool)
-        holders = np.array(list(self._holders.values()), object)
-        return (holders[batch.x] & holders[batch.y]).astype(bool)
+    def covers_test(self, key: TestKey) -> bool:
+        if not self._is_pooled:
+            return self.covers_pair(key.x, key.y)
+        pairs = combinations((key.x, key.y, *key.given), 2)
+        return key.method == "family" or any(self.covers_pair(*pair) for pair in pairs)
+
+    def find_covered_tests(self, batch: TestBatch) -> NDArray[np.bool_]:
+        """Return `covers_test` of each row."""
+        is_covered = np.full(len(batch), self._is_pooled and batch.method == Method.FAMILY)
+        if self.withheld_sites:
+            # The last entry is for the index NO_VARIABLE.
+            holders = np.array([*self._holders.values(), 0], object)
+            earlier_holders = holders[batch.x]
+            for column in (batch.y, *(batch.z.T if self._is_pooled else ())):
+                is_covered |= (earlier_holders & holders[column]).astype(bool)
+                earlier_holders |= holders[column]
+        return is_covered
 
     def conceal_test(self, test: TestSummary, has_verdict: bool = True) -> TestSummary:
-        if not self.covers_pair(test.key.x, test.key.y):
+        if not self.covers_test(test.key):
             return test
         if not has_verdict:
             test = replace(test, verdict="concealed", flags=())
@@ -73,12 +91,14 @@ class Concealment:
 
     def conceal_finding(self, finding: FindingT) -> FindingT:
         if isinstance(finding, Separation):
-            is_covered = self.covers_pair(finding.x, finding.y)
-            return replace(finding, effect_upper=1.0, site_specific=False) if is_covered else finding
-        if not self.covers_pair(finding.source, finding.target):
-            return finding
+            if self.covers_pair(finding.x, finding.y):
+                return replace(finding, effect_upper=1.0, site_specific=False)
+            bound = next((value for value in _STANDARD_MIN_EFFECTS if value >= finding.effect_upper), 1.0)
+            return replace(finding, effect_upper=bound) if self._is_pooled else finding
         test = finding.weakest_test and self.conceal_test(finding.weakest_test)
-        return replace(finding, weakest_test=test, flags=_conceal_flags(finding.flags))
+        if self.covers_pair(finding.source, finding.target):
+            return replace(finding, weakest_test=test, flags=_conceal_flags(finding.flags))
+        return finding if test is finding.weakest_test else replace(finding, weakest_test=test)
 
 
 def list_plan_withholders(roster: Roster, withheld_sites: Collection[str]) -> list[str]:

@@ -81,7 +81,7 @@ _FLAG_SENTENCES = {
     "borderline": "Without the privacy noise, the result could differ.",
     "guided": "There were too many conditioning sets to try, so only the most promising were tested.",
     "required": "The background knowledge, or the dictionary, requires this edge, whatever the tests show.",
-    "concealed": "Its statistics are concealed, because a site that withholds its evidence holds the pair.",
+    "concealed": "Its statistics are concealed, because they depend on a site that withholds its evidence.",
 }
 
 

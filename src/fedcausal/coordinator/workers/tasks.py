@@ -184,7 +184,8 @@ class TaskRunner:
             )
         inspector = self._get_graph_inspector(reference)
         if task.presentation == "stability":
-            return msgspec.json.encode(assess_edges(graph, inspector))
+            concealment = Concealment(inspector.roster, reference.roster.withheld_sites)
+            return msgspec.json.encode(assess_edges(graph, inspector, concealment))
         return render_report(
             graph,
             inspector.roster,

@@ -7,7 +7,7 @@ import msgspec
 
 from fedcausal.evidence import wording
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation.stability import EdgeStability, assess_adjacencies
+from fedcausal.evidence.explanation.stability import EdgeStability, assess_adjacencies, can_describe_test
 from fedcausal.protocol.graph_document import Edge, MarkName, MarkReason, Separation, TestKey, TestSummary
 from fedcausal.protocol.settings import Thresholds
 
@@ -77,16 +77,10 @@ class Evidence:
         keys.update(key for edge in edges for key in list_cited_keys(edge))
         for test in filter(None, inspector.find_tests(list(keys), thresholds)):
             self._summaries[test.summary.key] = concealment.conceal_test(test.summary)
-        # A site's part in a family test depends on the plan, which the withheld sites are a source of.
-        has_families = not concealment.withheld_sites and inspector.has_families
         self._descriptions = inspector.describe_tests(
-            [
-                key
-                for key in deciding_keys
-                if not concealment.covers_pair(key.x, key.y) and (has_families or key.method != "family")
-            ]
+            [key for key in deciding_keys if can_describe_test(key, inspector, concealment)]
         )
-        entries = assess_adjacencies(edges, thresholds, inspector, self._descriptions, has_families)
+        entries = assess_adjacencies(edges, thresholds, inspector, self._descriptions, concealment)
         self.stabilities = {entry.test: entry for entry in entries}
 
     def explain_tests(self, finding: Finding, holding_sites: Collection[str]) -> tuple[ExplainedTest, ...]:

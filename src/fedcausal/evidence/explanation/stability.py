@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.graph.phrases import join_names
 from fedcausal.independence.parameters import NOTABLE_Z
@@ -78,13 +79,19 @@ def list_adjacency_keys(edges: Sequence[Edge]) -> list[TestKey]:
     return [test.key for test in tests if test and test.effect is not None]
 
 
-def assess_edges(graph: GraphDocument, inspector: "Inspector") -> list[EdgeStability]:
+def can_describe_test(key: TestKey, inspector: "Inspector", concealment: Concealment) -> bool:
+    return not concealment.covers_test(key) and (key.method != "family" or inspector.has_families)
+
+
+def assess_edges(
+    graph: GraphDocument, inspector: "Inspector", concealment: Concealment | None = None
+) -> list[EdgeStability]:
     """Return the verdict on each adjacent pair. A graph of another test code version has no entries."""
     from fedcausal.evidence.explanation.site_omission import find_adjacent_pairs, list_omitted_sites
 
     edges = graph.edges if is_recomputable(inspector.roster) else ()
     entries = assess_adjacencies(
-        edges, graph.settings.thresholds, inspector, {}, bool(edges) and inspector.has_families
+        edges, graph.settings.thresholds, inspector, {}, concealment or Concealment()
     )
     sites = list_omitted_sites(graph, inspector.roster) if entries else []
     adjacent_pairs = {site: find_adjacent_pairs(graph, inspector, site) for site in sites}
@@ -110,11 +117,11 @@ def assess_adjacencies(
     thresholds: Thresholds,
     inspector: "Inspector",
     known_descriptions: Mapping[TestKey, "TestDescription"],
-    has_families: bool,
+    concealment: Concealment,
 ) -> list[EdgeStability]:
     """A required edge has no entry, because no site and no threshold can remove it.
 
-    Unless `has_families`, an edge that rests on a family test has none either.
+    An edge has none either if `can_describe_test` is false for one of its tests.
     """
     groups = [
         list(dict.fromkeys([key, edge.adjusted_test or key, TestKey(key.x, key.y)]))
@@ -122,7 +129,9 @@ def assess_adjacencies(
         if "required" not in edge.flags
         for key in list_adjacency_keys([edge])
     ]
-    groups = [group for group in groups if has_families or all(key.method != "family" for key in group)]
+    groups = [
+        group for group in groups if all(can_describe_test(key, inspector, concealment) for key in group)
+    ]
     keys = [key for group in groups for key in group]
     missing_keys = [key for key in keys if key not in known_descriptions]
     descriptions = {**known_descriptions, **inspector.describe_tests(missing_keys)}

@@ -20,7 +20,7 @@ from fedcausal.protocol.graph_document import GraphDocument, TestSummary
 def check_citations(graph: GraphDocument, inspector: Inspector, concealment: Concealment) -> Check:
     findings: list[Finding] = [*graph.edges, *graph.separated]
     cited_keys = (key for finding in findings for key in list_cited_keys(finding))
-    keys = [key for key in dict.fromkeys(cited_keys) if not concealment.covers_pair(key.x, key.y)]
+    keys = [key for key in dict.fromkeys(cited_keys) if not concealment.covers_test(key)]
     tests = dict(zip(keys, inspector.find_tests(keys, graph.settings.thresholds), strict=True))
     problems = list(_describe_unlisted_pairs(graph))
     problems += [f"the bundle lacks the test of {describe_key(key)}" for key in keys if not tests[key]]

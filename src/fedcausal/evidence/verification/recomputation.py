@@ -26,9 +26,9 @@ ABSOLUTE_TOLERANCE = 1e-6
 def check_tests(
     segments: Iterable[bytes], inspector: Inspector, concealment: Concealment, withheld_sites: Sequence[str]
 ) -> Check:
-    """`inspector` has the roster without the withheld sites. A test of a pair that they hold is skipped.
+    """`inspector` has the roster without the withheld sites. A concealed test is skipped.
 
-    So is all that depends on the summary pooled over every site: family tests, and `POOLED_FIELDS`.
+    So is all else that depends on the summary pooled over every site: family tests, and `POOLED_FIELDS`.
     """
     roster = inspector.roster
     if not roster.sites:
