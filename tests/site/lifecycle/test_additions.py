@@ -52,6 +52,18 @@ def test_offers_and_ledger_do_not_show_a_few_added_patients(site, added_count):
         assert (site.send_offer(), site.charges) == (other.send_offer(), other.charges)
 
 
+@pytest.mark.parametrize(("added_count", "is_shown"), [(1, False), (200_000, True)])
+def test_refresh_that_drops_an_addition_shows_it_only_if_it_was_sealed(site, added_count, is_shown):
+    site.advance_date(date(2027, 4, 1))
+    site.refresh_export(1)
+    other = copy.deepcopy(site)
+    site.add_patients(added_count)
+    for item in (site, other):
+        item.refresh_export(1, 1_000_000)
+    assert other.send_offer().previous_export
+    assert (site.send_offer().previous_export is None) == (site.send_offer() != other.send_offer()) == is_shown
+
+
 def test_exact_count_does_not_decide_whether_an_addition_is_large():
     outcomes = Counter()
     for index in range(100):

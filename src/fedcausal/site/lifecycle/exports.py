@@ -119,7 +119,8 @@ def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) 
     if projection is None:
         return config
     if current and (unchanged := _renew_export(current, snapshot, projection, approval, command)):
-        has_retraction = unchanged.retracted_indices != current.retracted_indices
+        # The offer must not show whether a waiting addition was dropped.
+        has_retraction = unchanged.list_valid_cohorts() != current.list_valid_cohorts()
         previous = None if has_retraction else config.previous_export
         return replace(config, waiting_snapshot=None, export=unchanged, previous_export=previous)
     if (price := _choose_price(table, config.replacement_price, command)) is None:
