@@ -101,3 +101,30 @@ def test_equal_columns_of_follow_up_time_keep_the_floor():
     terms = tuple((Spline(name, (14.0, 16.0), (1.0, 0.0)),) for name in names)
     design = site.build_design([Family(Levels("a"), terms)])
     assert 0 < measure_floor_ratio(design, {("a",): (0, 1), tuple(names): (10.0, 20.0)}) <= 1
+
+
+def test_coefficients_on_copies_of_a_variable_keep_the_floor():
+    """Each family's score of `a` has the cell of `a` and one copy, times that copy's coefficient."""
+    names = [f"z{index:02}" for index in range(12)]
+    exposed, copied = np.random.default_rng(0).random((2, ROW_COUNT)) < 0.03
+    site = create_site({"a": exposed} | dict.fromkeys(names, copied))
+    design = site.build_design(
+        [
+            Family(
+                Levels(response),
+                ((Levels("a"),), (Levels(name),)),
+                coefficients=(0.0, 0.0, 3.0),
+                term_weights=(1.0, 0.001),
+            )
+            for response, name in zip(RESPONSES, names, strict=False)
+        ]
+    )
+    assert 0 < measure_floor_ratio(design, {("a",): (0, 1), tuple(names): (0, 1)}) <= 1
+
+
+def test_kernel_gets_no_subnormal_coefficient():
+    """Some processors multiply those slowly, so a term that is 0 outside one cell would time that cell."""
+    site = create_site({"a": np.random.default_rng(0).random(ROW_COUNT) < 0.02})
+    family = Family(Levels("y00"), ((Levels("a"),),) * 3, coefficients=(0.0, 1e-36, -1e-40, 1e-6))
+    [model] = site.build_design([family]).models
+    assert [term.coefficient for term in model.terms] == [0.0, 0.0, 0.0, 1e-6]

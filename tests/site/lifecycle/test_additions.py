@@ -61,7 +61,9 @@ def test_refresh_that_drops_an_addition_shows_it_only_if_it_was_sealed(site, add
     for item in (site, other):
         item.refresh_export(1, 1_000_000)
     assert other.send_offer().previous_export
-    assert (site.send_offer().previous_export is None) == (site.send_offer() != other.send_offer()) == is_shown
+    assert (
+        (site.send_offer().previous_export is None) == (site.send_offer() != other.send_offer()) == is_shown
+    )
 
 
 def test_exact_count_does_not_decide_whether_an_addition_is_large():

@@ -182,7 +182,7 @@ def _measure_sets(
         max((item.max_offset / item.jump for item in term.factors), default=0.0) for term in model.terms
     ]
     shifts = np.zeros(len(sets))
-    for index in np.flatnonzero(coefficients * offsets):
+    for index in np.flatnonzero(coefficients * offsets).tolist():
         shifts += coefficients[index] * offsets[index] * (masks[:, index] == 0)
     fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, shifts, outcome)
     masks |= padding.astype(np.uint8)[:, None]
@@ -279,7 +279,8 @@ def _bound_derivatives(
 def _measure_main_ranges(model: Model) -> dict[str, float]:
     """Return the range of the sum of each variable's main effects, which no change of the variable exceeds.
 
-    For the indicators of many levels it is far below the sum of their coefficients.
+    For the indicators of many levels it is far below the sum of their coefficients. Like a jump, it is
+    larger if the variable has copies.
     """
     sums: dict[tuple[str, float], Floats] = {}
     for term in model.terms:
@@ -287,7 +288,7 @@ def _measure_main_ranges(model: Model) -> dict[str, float]:
             [table] = term.factors
             # Features with different periods have different codes.
             key = table.variable, table.period
-            sums[key] = sums.get(key, 0.0) + term.coefficient * term.unit * table.integers
+            sums[key] = sums.get(key, 0.0) + term.coefficient * term.unit * table.copy_factor * table.integers
     ranges: dict[str, float] = {}
     for (name, _), values in sums.items():
         ranges[name] = ranges.get(name, 0.0) + float(np.ptp(values))

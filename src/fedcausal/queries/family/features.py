@@ -74,6 +74,8 @@ class FeatureTable:
     max_mean: float = 0.0
     # The same over all records. It is 0 for a missing indicator, which the released counts center.
     max_offset: float = 0.0
+    # The factor by which the variable's copies have raised `jump`.
+    copy_factor: float = 1.0
 
     @cached_property
     def magnitude(self) -> float:
@@ -130,7 +132,8 @@ class FeatureTables:
             if table and (copy_count := self._copy_counts.get(feature.variable)):
                 # The cells of all subsets of k copies are one cell. If each member divides a cell's limit by
                 # c >= k / ln(2), they have at most (1 + 1 / c)**k - 1 <= 1 limits together.
-                table = replace(table, jump=table.jump * math.sqrt(copy_count / _LN_2_LOWER_BOUND))
+                factor = math.sqrt(copy_count / _LN_2_LOWER_BOUND)
+                table = replace(table, jump=table.jump * factor, copy_factor=factor)
             self._tables[feature] = table
         return self._tables[feature]
 

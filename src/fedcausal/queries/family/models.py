@@ -16,6 +16,9 @@ _MAX_RESIDUAL_RATIO = 1000.0
 _MAX_FITTED_RATIO = 0.5
 # Terms are centered, so the intercept needs less precision than a tested term.
 _INTERCEPT_WEIGHT = 1.0
+# A smaller coefficient for one integer unit counts as 0. In the kernel it could give subnormal numbers, which
+# are slow on some processors, so the duration of a pass would depend on the records that have the term.
+_MIN_UNIT_COEFFICIENT = 1e-20
 
 
 @dataclass(frozen=True)
@@ -177,10 +180,11 @@ def _build_terms(family: Family, tables: FeatureTables, offset: float) -> list[M
                 math.prod(item.jump for item in factors),
             )
             share = min(_estimate_observed_share(family, feature, tables) for feature in features)
+            coefficient = (
+                coefficients[index] if abs(coefficients[index] * unit) >= _MIN_UNIT_COEFFICIENT else 0.0
+            )
             terms.append(
-                ModelTerm(
-                    index, factors, unit, deviation, jump, coefficients[index], weights[index - 1], share
-                )
+                ModelTerm(index, factors, unit, deviation, jump, coefficient, weights[index - 1], share)
             )
     return terms
 
