@@ -13,7 +13,7 @@ EDGES = (
 
 
 def draw_extra_coefficients(extra_count):
-    """Return the coefficients, by effect and cause, of further variables that compete for regressions."""
+    """Return the coefficients, by effect and cause, of further effects of age and sex."""
     rng, coefficients = np.random.default_rng(42900), {}
     for index in range(extra_count):
         causes = list(rng.choice(list(coefficients), min(2, index), replace=False)) if index else []
@@ -69,22 +69,20 @@ def test_induced_edges_are_not_adjacent_among_120_variables():
     assert not {"density-distance", "density-income"} & set(errors.get("false", ()))
 
 
-def test_regression_confirms_a_true_edge_as_weak_as_an_induced_one():
+def test_family_confirms_a_true_edge_as_weak_as_an_induced_one():
     assert find_case_errors(42402, male_slope=1, treatment_slope=0.5, distance_slope=-0.04) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interaction-at-collider.md")
 def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
     assert "missed" not in find_case_errors(42108, male_slope=0.3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/interaction-at-collider.md")
 def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect():
     assert "wrong_marks" not in find_case_errors(42101, (40_000,) * 4, treatment_slope=-0.125)
 
 
 @pytest.mark.parametrize("seed", [45006, 45012])
-def test_probe_that_conditions_on_a_common_effect_separates_no_edge(seed):
+def test_set_with_a_common_effect_separates_no_edge(seed):
     rng, size = np.random.default_rng(seed), 12
     is_edge = np.tril(rng.random((size, size)) < np.where(np.arange(size) < 2, 0.8, 0.33), -1)
     weights = is_edge * rng.uniform(0.05, 0.6, (size, size))
@@ -106,6 +104,5 @@ def test_probe_that_conditions_on_a_common_effect_separates_no_edge(seed):
     assert not any((is_edge | is_edge.T)[int(item.x[1:]), int(item.y[1:])] for item in graph.separated)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="age has no mean effect, so it is in no probe")
 def test_exactly_opposite_slopes_give_no_false_edge():
     assert "false" not in find_case_errors(3, male_slope=-1.0, treatment_slope=0.5)

@@ -80,12 +80,12 @@ def test_weak_inducing_path_is_adjacent():
         "missing_by_own_value",
     ],
 )
-def test_spare_row_level_tests_settle_what_moments_cannot(name):
+def test_families_settle_what_moments_cannot(name):
     assert find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph) == {}
 
 
 @pytest.mark.parametrize("name", ["triangle_u_shaped", "collider_squares"])
-def test_row_level_test_keeps_a_u_shaped_effect_at_small_sites(name):
+def test_u_shaped_effect_is_kept_at_small_sites(name):
     assert "missed" not in find_errors(CASES[name], search_case(CASES[name], (5_000,) * 12).graph)
 
 
@@ -173,9 +173,6 @@ def test_missing_count_passes_the_count_gate(missing_count, is_released, has_noi
     assert_no_error(case, result.graph)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="replicates add noise to a test that is 2 errors from 0"
-)
 def test_small_chain_with_an_incomplete_mediator_has_no_error():
     case = create_incomplete_chain(2_000)
     assert_no_error(case, search_case(case, (10_000,), has_noise=False).graph)

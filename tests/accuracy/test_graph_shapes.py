@@ -154,7 +154,6 @@ def test_clique_keeps_its_edges_and_takes_few_tests(clique_search):
     assert find_errors(case, graph).keys() <= {"unresolved"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the drafts of rival orders add tests")
 def test_clique_takes_under_100_tests_a_pair(clique_search):
     _, graph = clique_search
     assert graph.test_count < 100 * len(list(combinations(graph.variables, 2)))

@@ -1,4 +1,4 @@
-"""Open bugs of the method. docs/known-issues.md describes each."""
+"""Cases that have given wrong answers. docs/known-issues.md describes each expected failure."""
 
 import numpy as np
 import pytest
@@ -48,7 +48,6 @@ def test_cause_without_a_main_effect_is_not_separated(name):
     assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph)
 
 
-@mark_open("the bias bound caps the curvature at 1, and only the search applies the uncapped term")
 def test_rare_outcome_and_count_of_one_risk_score_are_not_dependent_given_all_causes():
     result = search_case(create_risk_score_case(8, 2, -5), MEDIUM)
     key = Key("death", "visits", tuple(f"z{index:02}" for index in range(8)))
@@ -68,7 +67,6 @@ def test_interaction_that_many_effects_share_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
-@mark_open("regressions at small sites lack the power to show the interaction")
 def test_strong_interaction_at_small_sites_gives_no_false_claim():
     case = create_interaction_case((False, False), 1, draw_binary)
     for seed in range(8300, 8304):
@@ -77,12 +75,7 @@ def test_strong_interaction_at_small_sites_gives_no_false_claim():
 
 @pytest.mark.parametrize(
     "parameters",
-    [
-        pytest.param(
-            (False, 0.4, 12), marks=mark_open("the mask shifts no mean, and the bias is barely credible")
-        ),
-        pytest.param((False, 1, 2, False), marks=mark_open("a lone common effect looks like a mediator")),
-    ],
+    [(False, 0.4, 12), (False, 1, 2, False)],
     ids=["false_edge", "false_separation"],
 )
 def test_cause_whose_high_and_low_values_are_missing_gives_no_false_claim(parameters):
@@ -96,32 +89,13 @@ def test_moderate_season_at_small_sites_gives_no_false_claim():
     assert list_false_claims(case, search_case(case, (100_000,) * 3).graph) == {}
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        1,
-        pytest.param(
-            2,
-            marks=mark_open(
-                "the correlations of a weak season with the time's polynomials are within their errors"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [1, 2])
 def test_weak_season_at_small_sites_gives_no_false_claim(seed):
     case = create_season_case(0.15)
     assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        1,
-        pytest.param(
-            2, marks=mark_open("the polynomials of the time correlate with under 1% of a season in 20 years")
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [1, 2])
 def test_season_in_20_years_of_data_gives_no_false_claim(seed):
     def generate_columns(rng, row_count, site_index):
         time = rng.uniform(2004, 2024, row_count)
@@ -210,7 +184,6 @@ def test_nearly_deterministic_chain_is_resolved():
     assert find_errors(case, search_case(case, MEDIUM).graph) == {}
 
 
-@mark_open("the bound of an incomplete cause counts the path over the edge itself")
 def test_strong_edge_is_adjacent_beside_an_incomplete_variable_that_cannot_explain_it():
     slopes = {f"y{index}": {"lab": 0.6} for index in range(3)}
     slopes |= {f"y{index}": {"age": 0.3, "lab": 0.06} for index in range(3, 6)}
@@ -237,3 +210,21 @@ def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_c
 
     case = Case(generate_columns, " ".join(f"z>y{index:02}" for index in range(8)))
     assert list_false_claims(case, search_case(case, MEDIUM, 8600).graph) == {}
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(
+            "shared_interaction", marks=mark_open("two effects are too few to show their common factor")
+        ),
+        pytest.param(
+            "fork_linear_costs", marks=mark_open("the moments lack the shape of a mostly zero cause")
+        ),
+        "missing_mediator_99",
+        "ordinal_30_levels",
+    ],
+)
+def test_cause_that_moments_omit_gives_no_false_edge_in_30_draws(name):
+    for seed in range(201, 231):
+        assert "false" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM, seed).graph)

@@ -1,4 +1,4 @@
-"""Open limits of the method's support and power. docs/known-issues.md describes each."""
+"""The method's support and power. docs/known-issues.md describes each expected failure."""
 
 import numpy as np
 import pytest
@@ -6,7 +6,6 @@ import pytest
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import add_noise, create_random_network, draw_binary
 from testbed.accuracy_harness import Case, build_study, search_case
-from tests.accuracy.test_known_errors import mark_open
 from tests.accuracy.test_known_instability import get_claims
 
 
@@ -22,10 +21,7 @@ def test_share_of_true_edges_is_near_their_support_if_that_is_low():
     assert true_count <= sum(supports) + 3 * np.sqrt(sum(supports))
 
 
-@pytest.mark.parametrize(
-    "cause_count",
-    [1, pytest.param(9, marks=mark_open("the bias bound of many shared causes exceeds the effect"))],
-)
+@pytest.mark.parametrize("cause_count", [1, 9])
 def test_weak_effect_beside_shared_causes_is_adjacent(cause_count):
     causes = [f"cause{index:02}" for index in range(cause_count)]
 
@@ -43,7 +39,6 @@ def test_weak_effect_beside_shared_causes_is_adjacent(cause_count):
     ]
 
 
-@mark_open("at 10,000 records, the replicates of one draw do not cover another draw")
 def test_another_noise_draw_reverses_no_claim_in_a_small_study():
     case = create_random_network("latent", 25, 30438)
     columns = case.generate(np.random.default_rng(0), 10_000, 0)

@@ -149,19 +149,7 @@ def test_cause_that_is_recorded_for_one_sex_or_above_an_age_gives_no_false_claim
     assert set(find_errors(case, search_case(case, ROW_COUNTS, seed).graph)) <= {"unresolved"}
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        8,
-        1,
-        pytest.param(
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="two effects of age and z keep an edge"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [8, 1, 2])
 def test_cause_without_its_central_values_gives_no_false_edge_if_it_looks_like_a_collider(seed):
     # For each effect.
     slopes = {

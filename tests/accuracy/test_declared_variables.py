@@ -1,4 +1,4 @@
-"""One small study, with privacy noise, for each rule of the checks. Each test fails without its rule."""
+"""Small studies, with privacy noise, of derived variables, subgroups and shared risk scores."""
 
 import numpy as np
 import pytest
@@ -162,7 +162,7 @@ def test_derived_cause_is_not_separated_by_the_inputs_that_fix_it(seed):
 
 @pytest.mark.filterwarnings("error::RuntimeWarning")
 @pytest.mark.parametrize("log_odds_ratio", [0.04, 0.06, 0.08])
-def test_table_planner_skips_a_separation_whose_set_fixes_an_end(log_odds_ratio):
+def test_derived_variable_is_separated_from_the_cause_of_its_inputs(log_odds_ratio):
     def generate_columns(rng, row_count, site_index):
         cause = rng.random(row_count) < 0.5
         first, second = draw_binary(rng, log_odds_ratio * cause), draw_binary(rng, 1.5 * cause - 1)
@@ -175,18 +175,7 @@ def test_table_planner_skips_a_separation_whose_set_fixes_an_end(log_odds_ratio)
     assert get_status(graph, "both", "cause") == "separated"
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        77,
-        pytest.param(
-            70,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="one variable fits the sum within the noise"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", [77, 70])
 def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proportional_to_its_weights(seed):
     def generate_columns(rng, row_count, site_index):
         first, second, other, error = rng.normal(size=(4, row_count))
@@ -243,13 +232,10 @@ def test_flag_of_two_conditions_does_not_replace_the_one_with_the_weaker_effect(
     assert get_status(search_case(case, (30_000,) * 3, seed).graph, "d", "y") != "adjacent"
 
 
-CURVE_FITS_TOO = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a curve in the input fits too")
-
-
 @pytest.mark.parametrize(
     ("slopes", "is_adjacent", "seed"),
     [
-        *(pytest.param((0, 0.2), True, seed, marks=[CURVE_FITS_TOO] * (seed > 0)) for seed in range(3)),
+        *(((0, 0.2), True, seed) for seed in range(3)),
         *(((0.05, 0), False, seed) for seed in range(3)),
     ],
 )
@@ -271,12 +257,7 @@ def test_weak_effect_of_a_threshold_flag_is_adjacent_if_its_input_cannot_explain
     ("age_slope", "odds_ratio", "is_separated"),
     [
         (0.9, 1, True),
-        pytest.param(
-            1.2,
-            1,
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wide bias bound"),
-        ),
+        (1.2, 1, True),
         *((slope, ratio, False) for slope in (0.9, 1.2) for ratio in (1.3, 0.77)),
     ],
 )
