@@ -215,12 +215,8 @@ def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_c
 @pytest.mark.parametrize(
     "name",
     [
-        pytest.param(
-            "shared_interaction", marks=mark_open("two effects are too few to show their common factor")
-        ),
-        pytest.param(
-            "fork_linear_costs", marks=mark_open("the moments lack the shape of a mostly zero cause")
-        ),
+        "shared_interaction",
+        "fork_linear_costs",
         "missing_mediator_99",
         "ordinal_30_levels",
     ],

@@ -45,10 +45,11 @@ def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
     A few of those effects together can also stand in for a cause.
     """
-    for causes, effects in evidence.orders.joint_causes:
+    for causes, effects, _ in evidence.orders.joint_causes:
         for pair in starmap(evidence.sort_pair, combinations(effects, 2)):
             test = evidence.tests[pair]
-            if test.verdict == Verdict.DEPENDENT and test.key.regression is None:
+            is_adjusted = test.key.regression is not None and test.key.given.issuperset(causes)
+            if test.verdict == Verdict.DEPENDENT and not is_adjusted:
                 yield Finding(pair, UnresolvedReason.INTERACTION, (test.key,), causes[0])
         for pair in starmap(evidence.sort_pair, product(causes, effects)):
             test = evidence.tests[pair]

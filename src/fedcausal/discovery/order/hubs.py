@@ -46,6 +46,8 @@ _MAX_NEIGHBOUR_COUNT = 16
 class JointCauses(NamedTuple):
     causes: list[int]
     effects: list[int]
+    # The graph has an effect before a cause, and is just as sparse. The moments cannot choose.
+    is_tied: bool
 
 
 def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
@@ -85,7 +87,8 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
 
 
 def _measure_uncertain_shares(summary: Summary) -> Floats:
-    return np.asarray(summary.unadjusted_shares + [basis.omitted_share for basis in summary.bases])
+    """A tail can carry a far larger share of an effect than of the variance."""
+    return np.asarray(summary.unadjusted_shares + [3 * basis.omitted_share for basis in summary.bases])
 
 
 def advance_mediators(summary: Summary, order: list[int], is_parent: Flags, must_precede: Flags) -> list[int]:
@@ -145,9 +148,9 @@ def _fit_variance(
 def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) -> Flags:
     """Return `must_precede`, with two independent causes before the effects that share their product."""
     must_precede = must_precede.copy()
-    for causes, effects in list_joint_causes(summary, is_parent):
+    for causes, effects, is_tied in list_joint_causes(summary, is_parent):
         is_later = compute_closure(must_precede)[np.ix_(effects, causes)].T
-        must_precede[np.ix_(causes, effects)] |= ~is_later
+        must_precede[np.ix_(causes, effects)] |= ~is_later & (not is_tied)
     return must_precede
 
 
@@ -172,7 +175,7 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
         if is_effect.sum() < _MIN_CLIQUE_SIZE:
             is_effect &= (excess < margin) & (margin < _MAX_MARGIN_SHARE * paths)
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
-        if not _is_dense(is_parent, (a, b), effects):
+        if _count_excess_edges(is_parent, (a, b), effects) < 0:
             continue
         # Paths can cancel the correlation of a further effect with one cause.
         is_effect |= (is_strong[a] | is_strong[b]) & (
@@ -181,19 +184,16 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
         is_effect[[a, b]] = False
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
         effects = _find_factor_members(summary.order_correlations, is_parent, (a, b), effects)
-        if _is_dense(is_parent, (a, b), effects):
-            yield JointCauses([a, b], effects)
+        if (excess_count := _count_excess_edges(is_parent, (a, b), effects)) >= 0:
+            is_reversed = is_parent[np.ix_((a, b), effects)].any()
+            yield JointCauses([a, b], effects, bool(is_reversed and not excess_count))
 
 
-def _is_dense(is_parent: Flags, causes: tuple[int, int], effects: list[int]) -> bool:
-    """Return whether the graph has more edges among the variables than the two causes and a factor need.
-
-    As many suffice if the graph already has the causes first.
-    """
+def _count_excess_edges(is_parent: Flags, causes: tuple[int, int], effects: list[int]) -> int:
+    """Return how many more edges the graph has among the variables than the causes and a factor need."""
     variables = [*causes, *effects]
     parameter_count = 2 * len(effects) + min(len(effects), len(effects) * (len(effects) - 1) // 2)
-    is_reversed = is_parent[np.ix_(causes, effects)].any()
-    return len(effects) > 1 and is_parent[np.ix_(variables, variables)].sum() >= parameter_count + is_reversed
+    return int(is_parent[np.ix_(variables, variables)].sum()) - parameter_count if len(effects) > 1 else -1
 
 
 def _find_factor_members(

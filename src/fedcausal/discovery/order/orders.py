@@ -43,7 +43,7 @@ class Orders:
     is_parent: NDArray[np.bool_]
     # Like `positions`, with the samples whose parents are not fitted too.
     all_positions: NDArray[np.int16]
-    # Those with so many effects that their common factor is evident.
+    # Those with so many effects that their common factor is evident, and those that tie with the graph.
     joint_causes: list[JointCauses]
 
     @cached_property
@@ -142,6 +142,8 @@ def summarize_orders(
         order.remove(derived)
         order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]).tolist())), derived)
     joint_causes = [
-        item for item in list_joint_causes(summary, pilot) if len(item.effects) >= _MIN_FACTOR_SIZE
+        item
+        for item in list_joint_causes(summary, pilot)
+        if len(item.effects) >= _MIN_FACTOR_SIZE or item.is_tied
     ]
     return Orders(order, selected, is_parent, positions, joint_causes)

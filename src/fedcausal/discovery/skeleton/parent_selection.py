@@ -73,9 +73,9 @@ def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parent
         }
         active = [y for y in revised if revised[y] != parents[y]]
         parents |= revised
-    for causes, effects in orders.joint_causes:
+    for causes, effects, is_tied in orders.joint_causes:
         # As parents, the effects would replace the product. The first round has them as candidates.
-        for y in effects:
+        for y in () if is_tied else effects:
             earlier = [item for item in causes if positions[item] < positions[y]]
             parents[y] = summary.add_selectors(parents[y].difference(effects).union(earlier, declared[y]))
     for derived, inputs in summary.inputs.items():

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from itertools import combinations
 
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.damping import Pool
 from fedcausal.independence.family.terms import IndexedFamily, is_strong_product
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
@@ -104,3 +105,17 @@ def predict_omitted_path(
             # Where most records have a merged level, the few others say little about the size of its effect.
             total += parameters.MERGED_LEVEL_RATIO * path + (share / (1 + share)) ** 2
     return total
+
+
+def predict_damped_path(family: IndexedFamily, pool: Pool, adjusted: Sequence[int]) -> float:
+    """Return the variance that the damped contrasts of irregular conditioners add to the linear predictor.
+
+    The tested variable may depend on them as much as the child does, and no answer shows how much.
+    """
+    indices = [
+        index
+        for index in adjusted[1:]
+        if len(term := family.terms[index]) == 1 and family.bases[term[0].variable].is_irregular
+    ]
+    ratios = pool.diagonal[indices] ** 2 / (4 * len(adjusted) * (pool.factors[indices] ** 2) ** 2)
+    return parameters.DAMPED_CONTRAST_RATIO * float((family.coefficients[indices] ** 2 / (1 + ratios)).sum())

@@ -17,7 +17,11 @@ from fedcausal.independence.family.damping import (
     residualize,
     solve_filtered,
 )
-from fedcausal.independence.family.lack_of_fit import list_uncertain_groups, predict_omitted_path
+from fedcausal.independence.family.lack_of_fit import (
+    list_uncertain_groups,
+    predict_damped_path,
+    predict_omitted_path,
+)
 from fedcausal.independence.family.terms import IndexedFamily, Term
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
@@ -231,6 +235,7 @@ class FamilyFit:
             for column, index in enumerate(kept)
         ]
         omitted_path = predict_omitted_path(self._summary, self.family, variable, given)
+        omitted_path += self._correlation_scale * predict_damped_path(self.family, pool, adjusted)
         return [item._replace(lack_of_fit=item.lack_of_fit + omitted_path) for item in estimates]
 
     def _predict_variance(self, variable: int, given: frozenset[int]) -> float:
