@@ -205,11 +205,11 @@ def _measure_sets(
     score_classes = np.where(means > 0, _UNCENTERED_SCORES, _SCORES)
     information = sum_by_mask(own.information, np.maximum(deviations, offsets))
     loads = np.zeros((len(_PRIORITIES), *information.shape))
-    for index in (_SCORES, _UNCENTERED_SCORES):
+    for score_class in (_SCORES, _UNCENTERED_SCORES):
         # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
-        loads[index] = sum_by_mask(own.scores * (score_classes == index), free_values) * np.square(
-            fitted_contrasts[::-1]
-        )
+        loads[score_class] = sum_by_mask(
+            own.scores * (score_classes == score_class), free_values
+        ) * np.square(fitted_contrasts[::-1])
     squared_contrasts, all_masks = np.square(variance_contrasts[::-1]) / 2, np.arange(_FULL_MASK + 1)
     for mask in all_masks:
         loads[_INFORMATION] += information * information[mask] * squared_contrasts[all_masks | mask]
