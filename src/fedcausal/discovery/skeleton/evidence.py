@@ -16,7 +16,7 @@ from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
 from fedcausal.discovery.skeleton.reversals import can_doubt
-from fedcausal.discovery.skeleton.rivals import remove_refuted_rivals
+from fedcausal.discovery.skeleton.rivals import omits_common_causes, remove_refuted_rivals
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -154,8 +154,9 @@ class Evidence:
                 self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
             )
         ]
-        measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
+        measured = find_measured_sets(self.tester, joined, self.neighbourhoods, self.orders)
         keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
+        keys = [key for key in keys if not omits_common_causes(self.orders, self.tests[key.pair], key.given)]
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self.tester.run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)

@@ -7,11 +7,15 @@ then mislead both the order and the prediction of other sets, while a moment tes
 from collections.abc import Sequence
 from itertools import combinations
 
+from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods
 from fedcausal.discovery.skeleton.remote_sets import rank_toggles
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, TestKey
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
 # All pairs together get about this many tests. Each gets every subset of its first toggles.
@@ -20,10 +24,12 @@ _MIN_TOGGLE_COUNT, _MAX_TOGGLE_COUNT = 2, 7
 # A set counts if it allows less than this share of the effect given the parents.
 _MAX_REMAINING_SHARE = 0.5
 _MAX_SET_COUNT = 2
+# The relative error within which the pooled matrix predicts a test.
+_PREDICTION_TOLERANCE = 0.1
 
 
 def find_measured_sets(
-    tester: Tester, tests: Sequence[Test], neighbourhoods: Neighbourhoods
+    tester: Tester, tests: Sequence[Test], neighbourhoods: Neighbourhoods, orders: Orders
 ) -> list[TestKey]:
     """Return the tightest moment tests that separate the pairs of `tests`."""
     summary, keys = tester.summary, []
@@ -48,5 +54,16 @@ def find_measured_sets(
             and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
             and abs(test.effect) + parameters.PRECISION_Z * test.error < limit
         ]
+        if orders.edge_shares[first.key.pair] == 1 and _is_predicted(summary, first):
+            # The sampler has weighed the sets that the pooled matrix predicts, and has kept the edge.
+            separations = [test for test in separations if not _is_predicted(summary, test)]
         selected += [test.key for test in sorted(separations, key=lambda test: test.upper)[:_MAX_SET_COUNT]]
     return selected
+
+
+def _is_predicted(summary: Summary, test: Test) -> bool:
+    x, y, given, _ = test.key
+    difference = compute_norm(compute_correlations(summary, x, y, given)) - abs(test.effect)
+    return bool(
+        abs(difference) < _PREDICTION_TOLERANCE * abs(test.effect) + parameters.PRECISION_Z * test.error
+    )

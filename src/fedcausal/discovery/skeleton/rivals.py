@@ -9,12 +9,16 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from fedcausal.discovery.order.orders import Orders
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_correlations
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
+
+# A wrong order can make one common effect look like a common cause.
+_MIN_OMITTED_COUNT = 2
 
 
 def remove_refuted_rivals(
@@ -46,3 +50,17 @@ def remove_refuted_rivals(
         if summary.main_inputs.get(derived) == x:
             refuted -= summary.inputs[derived]
     return summary.add_selectors(given - refuted) - {x, y}
+
+
+def omits_common_causes(orders: Orders, edge: Test, given: frozenset[int]) -> bool:
+    """Return whether `given` omits several variables that cause both ends in every sampled graph.
+
+    Such a set leaves confounding, which can cancel the edge. It would be a true separator only if each of
+    those variables were an effect of both ends, or shared a hidden cause with each.
+    """
+    x, y, parents, _ = edge.key
+    if orders.edge_shares[x, y] < 1:
+        return False
+    omitted = sorted(parents - given)
+    is_common_cause = orders.is_parent[:, x, omitted] & orders.is_parent[:, y, omitted]
+    return bool(is_common_cause.all(axis=0).sum() >= _MIN_OMITTED_COUNT)
