@@ -106,6 +106,22 @@ def check_other_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             yield Finding(pair, UnresolvedReason.PARENTS, tuple(test.key for test in tests))
 
 
+def check_moments(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """Only a family shows the dependence. The moments exclude an effect of that size, in every order."""
+    for pair, test in evidence.tests.items():
+        if (
+            test.verdict == Verdict.DEPENDENT
+            and evidence.orders.edge_shares[pair] < parameters.MIN_LINK_SHARE
+        ):
+            moment_test = evidence.moment_tests[pair]
+            if (
+                moment_test.verdict == Verdict.INDEPENDENT
+                and not evidence.summary.has_shapes(pair[0])
+                and moment_test.upper + parameters.PRECISION_Z * test.error < abs(test.effect)
+            ):
+                yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key, moment_test.key))
+
+
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A test shows no dependence, but a notable edge is still too likely."""
     for x, y in np.argwhere(evidence.edge_probabilities > parameters.MAX_EDGE_PROBABILITY).tolist():
@@ -243,6 +259,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_depth,
     check_verdicts,
     check_other_sets,
+    check_moments,
     check_precision,
     check_substitutes,
     check_block_rivals,
