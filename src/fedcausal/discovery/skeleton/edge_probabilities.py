@@ -27,6 +27,8 @@ _MIN_EDGE_SHARE = 0.02
 _INTERCEPT, _SHARE_EXPONENT, _RATIO_EXPONENT = 1.5, 0.75, 0.7
 # A variable's rate of effects starts from this many effects among this many later variables.
 _PRIOR_EFFECT_COUNT, _PRIOR_VARIABLE_COUNT = 0.5, 8
+# A stronger effect says little about the rate of the effects that a test can miss.
+_MAX_COUNTED_EFFECT = 0.3
 
 
 def estimate_edge_probabilities(
@@ -59,7 +61,8 @@ def estimate_edge_probabilities(
         logarithms = products - z_scores**2 / 2 + compute_log((1 + compute_exp(-2 * products)) / 2)
         ratios += compute_exp(np.bincount(cells, logarithms, size * size).clip(-50, 50)) / len(_EFFECT_RATIOS)
     x, y = x[: len(tests)], y[: len(tests)]
-    effect_counts = np.bincount(x, [test.verdict == Verdict.DEPENDENT for test in tests.values()], size)
+    is_dependent = np.array([test.verdict == Verdict.DEPENDENT for test in tests.values()])
+    effect_counts = np.bincount(x, is_dependent & (effects[: len(tests)] < _MAX_COUNTED_EFFECT), size)
     rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(
