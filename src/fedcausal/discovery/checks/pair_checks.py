@@ -15,9 +15,10 @@ from fedcausal.discovery.checks.nonadditive import (
     check_squares,
 )
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.rivals import is_witness
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
-from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
+from fedcausal.independence.moment.surrogate import compute_correlations
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
@@ -71,13 +72,8 @@ def _is_mediator(evidence: Evidence, parent: int, pair: Pair) -> bool:
     y = pair[1]
     if (parent, y) in evidence.omitted_terms.partners:
         return True
-    for cause in sorted(evidence.parents.get(parent, frozenset()) - evidence.parents[y]):
-        test = evidence.tests[cause, y]
-        if test.verdict == Verdict.INDEPENDENT and parent in test.key.given:
-            shift = compute_shifts(evidence.summary, cause, y, test.key.given)[parent]
-            if abs(shift) > parameters.DEPENDENT_Z * test.error + test.lack_of_fit:
-                return True
-    return False
+    tests = [evidence.tests[cause, y] for cause in sorted(evidence.parents[parent] - evidence.parents[y])]
+    return any(parent in test.key.given and is_witness(evidence.summary, test, parent) for test in tests)
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:

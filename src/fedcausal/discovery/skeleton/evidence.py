@@ -16,7 +16,7 @@ from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
 from fedcausal.discovery.skeleton.reversals import can_doubt
-from fedcausal.discovery.skeleton.rivals import omits_common_causes, remove_refuted_rivals
+from fedcausal.discovery.skeleton.rivals import is_contradicted, remove_refuted_rivals
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -156,7 +156,7 @@ class Evidence:
         ]
         measured = find_measured_sets(self.tester, joined, self.neighbourhoods, self.orders)
         keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
-        keys = [key for key in keys if not omits_common_causes(self.orders, self.tests[key.pair], key.given)]
+        keys = [key for key in keys if not self._is_contradicted(key)]
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self.tester.run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)
@@ -185,7 +185,11 @@ class Evidence:
             for pair, test in self.tests.items()
             if test.verdict == Verdict.DEPENDENT and not self.knowledge.is_required[pair]
         ]
-        return find_remote_challenges(self.tester, tests, self.neighbourhoods)
+        challenges = find_remote_challenges(self.tester, tests, self.neighbourhoods)
+        return {pair: item for pair, item in challenges.items() if not self._is_contradicted(item.test.key)}
+
+    def _is_contradicted(self, key: TestKey) -> bool:
+        return is_contradicted(self.summary, self.tests, self.orders, key)
 
     def _reduce_challenge(self, key: TestKey) -> TestKey | None:
         first = self.tests[key.pair]

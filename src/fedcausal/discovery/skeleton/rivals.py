@@ -1,9 +1,4 @@
-"""Removes from a challenge the members that the tests given the parents have already ruled out.
-
-If x is independent of y given S and m, then m keeps an effect on y given S and x. Its size follows from the
-effect of x and the correlation of x with m. The test of m is in the family of y, with every curve of x, so
-it has far less bias than a moment test of x given a variable that nearly determines x.
-"""
+"""Rules out the challenges that the tests given the parents already contradict."""
 
 from collections.abc import Mapping
 
@@ -11,20 +6,25 @@ import numpy as np
 
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.verdicts import Pair, Test
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
-# A wrong order can make one common effect look like a common cause.
-_MIN_OMITTED_COUNT = 2
+# One fact can come from a wrong order, or be a cancellation itself.
+_MIN_FACT_COUNT = 2
 
 
 def remove_refuted_rivals(
     summary: Summary, tests: Mapping[Pair, Test], edge: Test, given: frozenset[int]
 ) -> frozenset[int]:
-    """Return `given` without the added members that could explain only a small share of `edge`."""
+    """Return `given` without the added members that could explain only a small share of `edge`.
+
+    If x is independent of y given S and m, then m keeps an effect on y given S and x. Its size follows from
+    the effect of x and the correlation of x with m. The test of m is in the family of y, with every curve
+    of x, so it has far less bias than a moment test of x given a variable that nearly determines x.
+    """
     x, y, parents, _ = edge.key
     refuted = set()
     # Several inputs together, or the curves of one, explain more than each one's correlation shows.
@@ -52,15 +52,38 @@ def remove_refuted_rivals(
     return summary.add_selectors(given - refuted) - {x, y}
 
 
-def omits_common_causes(orders: Orders, edge: Test, given: frozenset[int]) -> bool:
-    """Return whether `given` omits several variables that cause both ends in every sampled graph.
+def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders, key: TestKey) -> bool:
+    """Return whether several facts show that the set of `key` can only cancel an edge of every sampled graph.
 
-    Such a set leaves confounding, which can cancel the edge. It would be a true separator only if each of
-    those variables were an effect of both ends, or shared a hidden cause with each.
+    A minimal separator has no variable that precedes neither end, and a separator never needs to omit one
+    that precedes an end. Both hold with hidden confounders.
     """
-    x, y, parents, _ = edge.key
+    (x, y, given, _), parents = key, tests[key.pair].key.given
     if orders.edge_shares[x, y] < 1:
         return False
-    omitted = sorted(parents - given)
-    is_common_cause = orders.is_parent[:, x, omitted] & orders.is_parent[:, y, omitted]
-    return bool(is_common_cause.all(axis=0).sum() >= _MIN_OMITTED_COUNT)
+
+    def count_witnesses(variable: int, end: int, is_given: bool) -> int:
+        causes = set(np.flatnonzero(orders.is_parent[:, variable].all(axis=0)).tolist()) - {x, y}
+        own_tests = [tests.get((cause, end)) or tests[end, cause] for cause in sorted(causes)]
+        return sum(
+            is_witness(summary, test, variable)
+            for test in own_tests
+            if (variable in test.key.given) == is_given
+        )
+
+    for variable in sorted(given - parents):
+        counts = [count_witnesses(variable, end, False) for end in (x, y)] if (y, variable) in tests else [0]
+        if min(counts) >= _MIN_FACT_COUNT:
+            return True
+    is_cause = orders.is_parent[:, [x, y]].all(axis=0).all(axis=0)
+    omitted_count = sum(bool(is_cause[item] or count_witnesses(item, y, True)) for item in parents - given)
+    return omitted_count >= _MIN_FACT_COUNT
+
+
+def is_witness(summary: Summary, test: Test, variable: int) -> bool:
+    """Return whether `test` separates its pair, and would not if `variable` joined or left its set."""
+    x, y, given, _ = test.key
+    if test.verdict != Verdict.INDEPENDENT:
+        return False
+    shift = compute_shifts(summary, x, y, given)[variable]
+    return bool(abs(shift) > abs(test.effect) + parameters.DEPENDENT_Z * test.error + test.lack_of_fit)
