@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
-from fedcausal.discovery.checks.pair_checks import find_separating_challenge
+from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family.verdicts import Pair, TestKey
 from fedcausal.independence.parameters import MIN_SUPPORT

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
-from fedcausal.discovery.checks.pair_checks import find_separating_challenge
+from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family.verdicts import Test, TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations

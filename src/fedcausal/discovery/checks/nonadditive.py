@@ -6,6 +6,7 @@ from itertools import combinations, product, starmap
 import numpy as np
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import TestKey
@@ -36,7 +37,12 @@ def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             given = sorted(test.key.given)
             is_table = len(given) > 1 and all(variables[item].is_discrete for item in (x, y, *given))
             share = _HIGHER_PRODUCT_SHARE + _PREDICTED_SHARE_RATIO * (1 - evidence.residual_variances[y, x])
-            if test.verdict == Verdict.DEPENDENT and is_table and abs(test.effect) < share * deviation:
+            if (
+                test.verdict == Verdict.DEPENDENT
+                and is_table
+                and abs(test.effect) < share * deviation
+                and not find_separating_challenge(evidence, (x, y))
+            ):
                 yield Finding((x, y), UnresolvedReason.INTERACTION, (test.key,), given[0])
 
 
@@ -49,7 +55,11 @@ def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         for pair in starmap(evidence.sort_pair, combinations(effects, 2)):
             test = evidence.tests[pair]
             is_adjusted = test.key.regression is not None and test.key.given.issuperset(causes)
-            if test.verdict == Verdict.DEPENDENT and not is_adjusted:
+            if (
+                test.verdict == Verdict.DEPENDENT
+                and not is_adjusted
+                and not find_separating_challenge(evidence, pair)
+            ):
                 yield Finding(pair, UnresolvedReason.INTERACTION, (test.key,), causes[0])
         for pair in starmap(evidence.sort_pair, product(causes, effects)):
             test = evidence.tests[pair]

@@ -14,66 +14,13 @@ from fedcausal.discovery.checks.nonadditive import (
     check_product_factors,
     check_squares,
 )
+from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
-from fedcausal.discovery.skeleton.rivals import is_witness
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
+from fedcausal.independence.family.verdicts import Pair, TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
-
-
-def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
-    """Return a test that separates `pair` although its parents do not, unless it may be a cancellation.
-
-    A set cancels an edge by chance with about the probability of the share of the effect that it allows.
-    """
-    remote = evidence.remote_challenges.get(pair)
-    if remote and remote.chance < parameters.MAX_CANCELLATION:
-        return remote.test
-    if pair not in evidence.open_challenges:
-        return None
-    (x, _), first, tests = pair, evidence.tests[pair], []
-    # The bound of an independent test is that of its first feature, or of all contrasts.
-    if first.positions[0] and not evidence.summary.is_categorical(x):
-        return None
-    # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
-    limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
-    size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
-    notable_effect = compute_notable_effect(evidence.summary, *pair)
-    is_small = size < parameters.SMALL_SHARE * notable_effect
-    if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
-        # Even a cancellation would hide no notable edge.
-        limit = 1.0
-    for test in evidence.open_challenges[pair]:
-        own_limit, dropped = limit, sorted(first.key.given - test.key.given)
-        # No sampled graph has hidden causes. Those add an edge, which a subset of the parents removes.
-        if test.key.given < first.key.given and not any(
-            _is_mediator(evidence, item, pair) for item in dropped
-        ):
-            own_limit = max(limit, parameters.MAX_CANCELLATION)
-        if test.key.pair != pair and test.key.given == first.key.given:
-            # The same set cancels nothing. The reversed family has the better model.
-            own_limit = 1.0
-        bound = (
-            abs(test.effect) + parameters.PRECISION_Z * test.error + parameters.BIAS_SHARE * test.lack_of_fit
-        )
-        if test.verdict == Verdict.INDEPENDENT and bound < min(own_limit * abs(first.effect), notable_effect):
-            tests.append(test)
-    return min(tests, key=lambda test: test.upper, default=None)
-
-
-def _is_mediator(evidence: Evidence, parent: int, pair: Pair) -> bool:
-    """Return whether `parent` separates one of its own causes from the pair's later variable, or acts on
-    it through a strong product.
-
-    If the two only shared a hidden cause, conditioning on `parent` would connect them instead.
-    """
-    y = pair[1]
-    if (parent, y) in evidence.omitted_terms.partners:
-        return True
-    tests = [evidence.tests[cause, y] for cause in sorted(evidence.parents[parent] - evidence.parents[y])]
-    return any(parent in test.key.given and is_witness(evidence.summary, test, parent) for test in tests)
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:

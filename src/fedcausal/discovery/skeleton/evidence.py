@@ -16,7 +16,7 @@ from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
 from fedcausal.discovery.skeleton.reversals import can_doubt
-from fedcausal.discovery.skeleton.rivals import is_contradicted, remove_refuted_rivals
+from fedcausal.discovery.skeleton.rivals import is_contradicted, is_predicted, remove_refuted_rivals
 from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
@@ -189,7 +189,9 @@ class Evidence:
         return {pair: item for pair, item in challenges.items() if not self._is_contradicted(item.test.key)}
 
     def _is_contradicted(self, key: TestKey) -> bool:
-        return is_contradicted(self.summary, self.tests, self.orders, key)
+        return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(
+            self.summary, self.moment_tests[key.pair]
+        )
 
     def _reduce_challenge(self, key: TestKey) -> TestKey | None:
         first = self.tests[key.pair]

@@ -10,22 +10,18 @@ from itertools import combinations
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods
 from fedcausal.discovery.skeleton.remote_sets import rank_toggles
+from fedcausal.discovery.skeleton.rivals import is_predicted
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, TestKey
-from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations
-from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
 # All pairs together get about this many tests. Each gets every subset of its first toggles.
 _TEST_BUDGET = 6000
-_MIN_TOGGLE_COUNT, _MAX_TOGGLE_COUNT = 2, 6
+_MIN_TOGGLE_COUNT, _MAX_TOGGLE_COUNT = 2, 7
 # A set counts if it allows less than this share of the effect given the parents.
 _MAX_REMAINING_SHARE = 0.5
 _MAX_SET_COUNT = 2
-# The relative error within which the pooled matrix predicts a test.
-_PREDICTION_TOLERANCE = 0.1
 
 
 def find_measured_sets(
@@ -54,16 +50,8 @@ def find_measured_sets(
             and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
             and abs(test.effect) + parameters.PRECISION_Z * test.error < limit
         ]
-        if orders.edge_shares[first.key.pair] == 1 and _is_predicted(summary, first):
+        if orders.edge_shares[first.key.pair] == 1 and is_predicted(summary, first):
             # The sampler has weighed the sets that the pooled matrix predicts, and has kept the edge.
-            separations = [test for test in separations if not _is_predicted(summary, test)]
+            separations = [test for test in separations if not is_predicted(summary, test)]
         selected += [test.key for test in sorted(separations, key=lambda test: test.upper)[:_MAX_SET_COUNT]]
     return selected
-
-
-def _is_predicted(summary: Summary, test: Test) -> bool:
-    x, y, given, _ = test.key
-    difference = compute_norm(compute_correlations(summary, x, y, given)) - abs(test.effect)
-    return bool(
-        abs(difference) < _PREDICTION_TOLERANCE * abs(test.effect) + parameters.PRECISION_Z * test.error
-    )

@@ -14,6 +14,8 @@ from fedcausal.protocol.tester import Verdict
 
 # One fact can come from a wrong order, or be a cancellation itself.
 _MIN_FACT_COUNT = 2
+# The relative error within which the pooled matrix predicts a test.
+_PREDICTION_TOLERANCE = 0.1
 
 
 def remove_refuted_rivals(
@@ -87,3 +89,12 @@ def is_witness(summary: Summary, test: Test, variable: int) -> bool:
         return False
     shift = compute_shifts(summary, x, y, given)[variable]
     return bool(abs(shift) > abs(test.effect) + parameters.DEPENDENT_Z * test.error + test.lack_of_fit)
+
+
+def is_predicted(summary: Summary, test: Test) -> bool:
+    """Return whether the pooled matrix, and so the order sampler, agrees with the moment test `test`."""
+    x, y, given, _ = test.key
+    difference = compute_norm(compute_correlations(summary, x, y, given)) - abs(test.effect)
+    return bool(
+        abs(difference) < _PREDICTION_TOLERANCE * abs(test.effect) + parameters.PRECISION_Z * test.error
+    )

@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.coverage import COVERAGE_CHECKS
-from fedcausal.discovery.checks.pair_checks import CHECKS, Finding, find_separating_challenge
+from fedcausal.discovery.checks.pair_checks import CHECKS, Finding
+from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.bounds import measure_set_margins
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.parent_selection import Parents
