@@ -154,7 +154,7 @@ class Evidence:
                 self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
             )
         ]
-        measured = find_measured_sets(self.tester, joined, self.neighbourhoods, self.orders)
+        measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
         keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
         keys = [key for key in keys if not self._is_contradicted(key)]
         family_tests, challenges = defaultdict(list), defaultdict(list)

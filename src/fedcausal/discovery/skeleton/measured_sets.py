@@ -7,10 +7,8 @@ then mislead both the order and the prediction of other sets, while a moment tes
 from collections.abc import Sequence
 from itertools import combinations
 
-from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods
 from fedcausal.discovery.skeleton.remote_sets import rank_toggles
-from fedcausal.discovery.skeleton.rivals import is_predicted
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, TestKey
@@ -25,7 +23,7 @@ _MAX_SET_COUNT = 2
 
 
 def find_measured_sets(
-    tester: Tester, tests: Sequence[Test], neighbourhoods: Neighbourhoods, orders: Orders
+    tester: Tester, tests: Sequence[Test], neighbourhoods: Neighbourhoods
 ) -> list[TestKey]:
     """Return the tightest moment tests that separate the pairs of `tests`."""
     summary, keys = tester.summary, []
@@ -50,8 +48,5 @@ def find_measured_sets(
             and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
             and abs(test.effect) + parameters.PRECISION_Z * test.error < limit
         ]
-        if orders.edge_shares[first.key.pair] == 1 and is_predicted(summary, first):
-            # The sampler has weighed the sets that the pooled matrix predicts, and has kept the edge.
-            separations = [test for test in separations if not is_predicted(summary, test)]
         selected += [test.key for test in sorted(separations, key=lambda test: test.upper)[:_MAX_SET_COUNT]]
     return selected

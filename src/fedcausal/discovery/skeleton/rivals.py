@@ -77,7 +77,7 @@ def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders
         counts = [count_witnesses(variable, end, False) for end in (x, y)] if (y, variable) in tests else [0]
         if min(counts) >= _MIN_FACT_COUNT:
             return True
-    is_cause = orders.is_parent[:, [x, y]].all(axis=0).all(axis=0)
+    is_cause = np.asarray(orders.is_parent[:, [x, y]].all(axis=(0, 1)))
     omitted_count = sum(bool(is_cause[item] or count_witnesses(item, y, True)) for item in parents - given)
     return omitted_count >= _MIN_FACT_COUNT
 
