@@ -41,6 +41,7 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
+| [hard-cases](hard-cases.md) | Hard cases of the family method |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |

@@ -143,6 +143,8 @@ is the scale of its effect (clipping weighs rare levels down, which understated 
 
 ## Failures
 
+This section describes the prototype. [Hard cases](hard-cases.md) records how the product handles each class.
+
 Of the 258 tests in `tests/accuracy/`, 174 pass on this skeleton without marks. Of the 63 that newly fail, **32 show a false claim**, 16 need marks or support,
 and 15 expect another set of `unresolved` pairs; in 4 of those the graph now has no error.
 
