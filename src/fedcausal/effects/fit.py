@@ -35,6 +35,7 @@ _MAX_STEP = 1.0
 _MAX_LOCAL_OFFSET = 0.5
 # Prior deviations of what one term adds to the predictor in a step.
 _FIRST_MAIN_STEP, _LATER_MAIN_STEP, _FURTHER_TERM_STEP = 0.3, 0.12, 0.04
+_MIN_FURTHER_Z_SCORE = 2.0
 
 
 def start_fit(plan: FitPlan) -> Fit:
@@ -119,7 +120,9 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
     # Noise in a starting point costs as much as a missed step, and steep coefficients raise the next noise.
     is_main = np.arange(plan.family.size) <= plan.main_term_count
     main_deviation = _FIRST_MAIN_STEP if len(rounds) == 1 else _LATER_MAIN_STEP
-    step = equations.shrink_step(solution, np.where(is_main, main_deviation, _FURTHER_TERM_STEP))
+    # Every further term that leaves 0 raises the noise on the next information, so it needs evidence.
+    is_moved = starts.any(axis=0) | (pooled.means**2 >= _MIN_FURTHER_Z_SCORE**2 * pooled.variances)
+    step = equations.shrink_step(solution, np.where(is_main, main_deviation, _FURTHER_TERM_STEP * is_moved))
     residual_deviation, is_linear = 1.0, not is_ratio(plan.estimand.measure)
     if is_linear:
         residual_deviation = equations.estimate_residual_deviation(list(items.values()), solution)

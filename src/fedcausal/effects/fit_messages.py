@@ -114,7 +114,7 @@ def summarize_fits(statuses: list[FitStatus], remaining_share: float) -> FitEsti
     share = round(sum(status.share for status in new), 4)
     sentences = [
         f"{status.title}: the interval should be about {status.predicted_width_ratio:.2g} times as wide as "
-        "without privacy noise."
+        "without privacy noise, or wider if covariates have strong effects."
         if status.state == "planned"
         else f"{status.title}: fit {status.fit_id} has already been paid for."
         for status in statuses
