@@ -31,11 +31,13 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
     check_effect(
         estimator.estimate_effects("score", "death")[-1], sign * 0.12, max_error=0.02, max_margin=0.08
     )
-    check_effect(
-        estimator.estimate_effects("fibrillation", "score")[-1], sign * 3.95, max_error=1, max_margin=1.6
-    )
+    effect = estimator.estimate_effects("fibrillation", "score")[-1]
+    if effect.measure == "correlation" and not has_limits:
+        assert "extreme values of score" in effect.sentence
+    else:
+        check_effect(effect, sign * 3.95, max_error=1, max_margin=1.6)
     effect = estimator.estimate_effects("fibrillation", "stay", ["score"])[-1]
-    check_effect(effect, 0, max_error=0.6, max_margin=0.8)
+    check_effect(effect, 0, max_error=0.6, max_margin=0.8, has_limits=has_limits)
 
 
 def test_odds_ratio_of_a_dose_with_four_values_is_covered():

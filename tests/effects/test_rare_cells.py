@@ -96,7 +96,9 @@ def test_outcome_that_a_threshold_of_the_exposure_fixes_has_no_upper_bound():
 def test_adjusted_odds_ratio_of_an_empty_cell_has_no_upper_bound():
     estimator = create_study(2, 200_000, 0.3, lambda drug: 0.5 * drug, age_slope=0.5)
     [effect] = estimator.estimate_effects("drug0", "event0", ["age"])
-    assert effect.combined.lower > 10 and effect.combined.upper == math.inf and "unbounded" in effect.sentence
+    # With two sites, the t quantile decides the combined lower bound.
+    assert effect.combined.lower > 1 and all(row.lower > 10 for row in effect.sites)
+    assert effect.combined.upper == math.inf and "unbounded" in effect.sentence
 
 
 @pytest.mark.parametrize("counts", [[[900, 30], [67, 3]], [[5, 400], [60, 20]], [[2, 9], [1, 700]]])

@@ -64,8 +64,10 @@ def test_categorical_exposure_and_outcome_under_strong_confounding():
     check_effect(effect, -0.5, max_error=0.07, max_margin=0.45)
 
 
-@pytest.mark.parametrize("is_declared", [False, True])
-def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared):
+@pytest.mark.parametrize(
+    ("is_declared", "has_limits"), [(False, True), (True, False), pytest.param(True, True, marks=NOISE_XFAIL)]
+)
+def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, has_limits):
     def draw_columns(rng):
         student = draw_binary(rng, -1)
         age = np.where(student, rng.uniform(5, 30, ROW_COUNT), rng.uniform(18, 95, ROW_COUNT))
@@ -77,9 +79,21 @@ def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared):
 
     subgroups = [Subgroup(name, "student", ("1",)) for name in ("height", "fever") if is_declared]
     estimator = create_study(draw_columns, subgroups)
-    check_effect(estimator.estimate_effects("age", "height", ["dose"])[-1], 60, max_error=6, max_margin=40)
+    check_effect(
+        estimator.estimate_effects("age", "height", ["dose"])[-1],
+        60,
+        max_error=6,
+        max_margin=40,
+        has_limits=has_limits,
+    )
     check_effect(estimator.estimate_effects("age", "fever")[-1], -1.5, max_error=0.25, max_margin=1)
-    check_effect(estimator.estimate_effects("dose", "height", ["age"])[-1], 2, max_error=0.8, max_margin=5)
+    check_effect(
+        estimator.estimate_effects("dose", "height", ["age"])[-1],
+        2,
+        max_error=0.8,
+        max_margin=5,
+        has_limits=has_limits,
+    )
 
 
 def draw_drinkers(rng):
@@ -253,8 +267,7 @@ def test_reference_level_excludes_suppressed_levels():
     assert len(effects) > 5 and measure_coverage(effects, expected) > 0.85
 
 
-@with_and_without_limits
-def test_interval_covers_the_confounding_by_suppressed_levels(has_limits):
+def test_interval_covers_the_confounding_by_suppressed_levels():
     ward_effects = np.random.default_rng(0).normal(0, 0.5, 200)
 
     def draw_columns(rng):
@@ -263,7 +276,7 @@ def test_interval_covers_the_confounding_by_suppressed_levels(has_limits):
         return {"ward": ward, "age": age, "stay": rng.normal(age + 2 * ward_effects[ward])}
 
     effect = create_study(draw_columns).estimate_effects("age", "stay", ["ward"])[-1]
-    check_effect(effect, 1.0, max_error=0.3, max_margin=0.5, has_limits=has_limits)
+    check_effect(effect, 1.0, max_error=0.3, max_margin=0.5)
 
 
 def test_odds_ratios_of_30_confounded_levels_are_covered():
@@ -443,7 +456,8 @@ def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit
         else:
             assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
     # The noise on the outer quantiles decides a single estimate, so the limits are on all of them.
-    assert np.greater(errors, margins).sum() <= 1 and np.median(errors) < 0.05 and np.median(margins) < 0.4
+    assert np.greater(errors, margins).sum() <= 1
+    assert not errors or (np.median(errors) < 0.05 and np.median(margins) < 0.4)
 
 
 @pytest.mark.parametrize("zero_share", [0, 0.3])

@@ -204,6 +204,8 @@ def list_estimates(
         covariances += sensitivities * own_errors @ sensitivities.T
         is_usable = np.asarray(weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1))
         values = weights @ (equations.start + steps.steps[row]) + correction
+        # A contrast's first term is the exposure's own.
+        indices = (weights != 0).argmax(axis=1)
         estimates.append(
             CohortEstimate(
                 item.cohort,
@@ -214,6 +216,7 @@ def list_estimates(
                 is_usable,
                 biases,
                 weights @ equations.start,
+                np.sqrt(equations.score_variances[indices]) / equations.scales[indices].clip(1e-9) ** 2,
             )
         )
     return estimates

@@ -42,6 +42,8 @@ class CohortEstimate(NamedTuple):
     biases: Array
     # The contrasts before the step.
     starts: Array
+    # The noise on each contrast's score, relative to its information if the exposure had no effect.
+    relative_noises: Array
 
 
 def combine_contrast(estimates: Sequence[CohortEstimate], weights: Array) -> Intervals | None:
@@ -78,7 +80,7 @@ def build_effects(
         if not (intervals := combine_contrast(estimates, np.eye(len(estimand.contrasts))[index])):
             continue
         if is_ratio(estimand.measure) and contrast.size == 1:
-            intervals = _allow_for_small_cell(intervals, estimates, index)
+            intervals = _allow_for_small_cell(intervals, estimates, index, estimand.outcome_share)
         rows = [
             _build_site_row(
                 estimand.measure,
@@ -109,29 +111,36 @@ def build_effects(
         yield complete_effect(effect, estimand.outcome_share, estimand.notes)
 
 
-def _allow_for_small_cell(intervals: Intervals, estimates: Sequence[CohortEstimate], index: int) -> Intervals:
+def _allow_for_small_cell(
+    intervals: Intervals, estimates: Sequence[CohortEstimate], index: int, outcome_share: float
+) -> Intervals:
     """Extend the bound that is further from the null, where one Newton step understates the distance.
 
     If a cell's count must fall by the share t, the step is t, but the ratio's logarithm moves by -log(1 - t).
-    So the bound is infinite if the cell may be empty.
+    So the bound is infinite if the cell may be empty. The information of such a cell is mostly its prior,
+    which ignores the effect, so the count that the estimate implies is compared with the noise too.
     """
     used = [item for item in estimates if item.is_usable[index]]
     precisions = np.array([1 / item.covariances[index, index] for item in used])
     start = float(np.average([item.starts[index] for item in used], weights=precisions))
     bias = float(np.average([item.biases[index] for item in used], weights=precisions))
 
-    def extend_bound(bounds: Array, precision: float) -> Array:
+    noise_precisions = np.array([1 / max(item.relative_noises[index], 1e-9) ** 2 for item in used])
+
+    def extend_bound(bounds: Array, precision: float, noise_precision: float) -> Array:
         side = 1 if bounds[0] > 0 else -1
+        is_within_noise = (side > 0) == (outcome_share > 0.5) and (
+            math.exp(-abs(bounds[0])) * math.sqrt(noise_precision) < NORMAL_QUANTILE
+        )
         share = max(side * (bounds[0] - start) + NORMAL_QUANTILE / math.sqrt(precision), 0.0)
-        extension = -math.log1p(-share) - share if share + bias < 1 else math.inf
+        extension = -math.log1p(-share) - share if share + bias < 1 and not is_within_noise else math.inf
         return bounds + np.where([False, side < 0, side > 0], side * extension, 0.0)
 
-    site_precisions = np.bincount(
-        np.unique([item.cohort.site for item in used], return_inverse=True)[1], precisions
-    )
+    site_indices = np.unique([item.cohort.site for item in used], return_inverse=True)[1]
+    site_precisions = (np.bincount(site_indices, values) for values in (precisions, noise_precisions))
     return intervals._replace(
-        sites=np.array(list(map(extend_bound, intervals.sites, site_precisions))),
-        combined=extend_bound(intervals.combined, precisions.sum()),
+        sites=np.array(list(map(extend_bound, intervals.sites, *site_precisions))),
+        combined=extend_bound(intervals.combined, precisions.sum(), noise_precisions.sum()),
     )
 
 
