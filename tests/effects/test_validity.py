@@ -188,10 +188,8 @@ def test_selector_that_the_outcome_fixes_is_no_covariate():
     )
 
 
-@pytest.mark.parametrize(
-    ("seed", "max_log_ratio"), [(1, 8), pytest.param(1, 0, marks=NOISE_XFAIL), (2, 0), (3, 0)]
-)
-def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed, max_log_ratio):
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed):
     def draw_columns(rng):
         age, *errors = rng.normal(size=(30, 30_000))
         group = rng.choice(3, len(age), p=[0.9, 0.07, 0.03])
@@ -201,7 +199,7 @@ def test_rare_cell_that_noise_empties_gives_no_extreme_odds_ratio(seed, max_log_
     effect = create_study(draw_columns, seed=seed).estimate_effects("group", "cancer", ["age"])[-1]
     assert "group = 2" in effect.title
     assert effect.combined.lower < math.exp(-4) < effect.combined.upper
-    assert all(-8 < math.log(row.estimate) < max_log_ratio for row in (effect.combined, *effect.sites))
+    assert all(-8 < math.log(row.estimate) < 0 for row in (effect.combined, *effect.sites))
 
 
 @pytest.mark.parametrize("missing_share", [0, 0.7])
