@@ -26,7 +26,7 @@ site is pending and the plan is complete. `searches/attempt.py` then runs the wo
 | Which knowledge does a plan use? | The dictionary's tiers and declarations | The official settings: the official graph would depend on whether an exploratory search, or other settings, came first |
 | How many new exports give a new plan? | The default quorum, 80% | The official quorum: at 10% each refresh would start a plan that no other cohort answers, and at 100% one late steward would block it |
 | Which quorum does a derivation need? | The official one and the search's own | The official one for every roster: an exploratory search with a lower quorum would pause although its plan exists |
-| A site changes its cohorts before the publication | The search prepares a new roster, at most 3 times for one site | Dropping the site from the roster: a second path, with its own quorum check. With stored answers, a new preparation takes one pass |
+| A site changes its cohorts during a derivation or a search | The search prepares a new roster, at most 3 times for one site | Dropping the site from the roster: a second path, with its own quorum check. With stored answers, a new preparation takes one pass |
 | A proposed dictionary in the state | None | A second digest, switched by `PublishGraph`. The official roster already has it, also in a state of an earlier format |
 | A plan that a restore lost | Derived again, which gives the same query from the same sources | The query in the site's ledger entry. Analysts can read ledgers, so it would publish coefficients from sites that withhold their evidence, and it lacks the regressions |
 | A contributor withholds its evidence | Bundles, and effects from stored families, omit the plan and all family answers | Omitting only the plan: each signed answer quotes its query |

@@ -5,10 +5,11 @@ from itertools import count
 
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.sites.dispatch import SiteQueue
+from fedcausal.coordinator.workers import messages
 from fedcausal.protocol.settings import Quorum
 from testbed.coordinator_cluster import Cluster
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
-from tests.coordinator.test_roster_life_cycle import check_graph
+from tests.coordinator.test_roster_life_cycle import check_graph, start_sites
 
 
 def test_site_that_answers_only_the_counts_of_new_cohorts_is_excluded(tmp_path, monkeypatch):
@@ -57,3 +58,20 @@ def test_offer_that_arrives_while_its_site_is_assessed_excludes_no_site(cluster,
 
     monkeypatch.setattr(AnswerCollector, "request_answers", replace_offer_during_request)
     check_graph(cluster, cluster.submit_search(**settings), sites, {})
+
+
+def test_site_that_replaces_its_export_during_every_derivation_is_excluded(cluster, sites, monkeypatch):
+    pool, row_counts = cluster.nodes["replica-1"].services.compute_pool, count(9000)
+    run_task = pool.run_task
+
+    async def replace_export_and_run(task, handle_call):
+        if isinstance(task, messages.DeriveRound):
+            sites[0].set_tables(create_table(0, next(row_counts)))
+            await asyncio.to_thread(sites[0].send_offer)
+        return await run_task(task, handle_call)
+
+    monkeypatch.setattr(pool, "run_task", replace_export_and_run)
+    start_sites(sites)
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.8, 0.7))
+    graph = check_graph(cluster, search_id, sites, {sites[0].name: "snapshot_changed"})
+    assert graph.outside_contributors == ()

@@ -7,16 +7,13 @@ from contextlib import suppress
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.services import Services
+from fedcausal.coordinator.sites.exclusions import SitesChangedError
 from fedcausal.coordinator.state.commands.searches import DecideTests
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.workers import messages
 
 # How far the worker may compute ahead of the log. Many small segments then share the round trips.
 _MAX_UNCOMMITTED_BYTES = 64 << 20
-
-
-class SiteLeftError(Exception):
-    """A site of the roster has withdrawn, or its credential was revoked."""
 
 
 class SearchAttempt:
@@ -71,8 +68,8 @@ class SearchAttempt:
             await self._commits.popleft()[0]
 
     def _check_departures(self) -> None:
-        if any(map(self._services.store.state.has_left, self._status.sites)):
-            raise SiteLeftError
+        if names := list(filter(self._services.store.state.has_left, self._status.sites)):
+            raise SitesChangedError(names)
 
 
 def _discard_outcome(task: asyncio.Task[None]) -> None:

@@ -8,9 +8,8 @@ import msgspec
 from fedcausal.coordinator.searches.signatures import record_signatures
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import EncodedQueries
-from fedcausal.coordinator.sites.exclusions import list_changed_sites
+from fedcausal.coordinator.sites.exclusions import check_consent
 from fedcausal.coordinator.sites.service import SiteService
-from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.commands.plans import CommitPlans
 from fedcausal.coordinator.state.records import PlanInputs, PlanState, State
 from fedcausal.coordinator.state.store import Writer
@@ -62,10 +61,7 @@ class Planner:
             await record_signatures(self._writer, sources, self._services.proposed_bundle_key)
             names = tuple(site.name for site in sources.sites)
             async with self._site_service.lock_offers(names):
-                if changed_sites := await list_changed_sites(self._store, sources):
-                    raise ConflictError(
-                        f"site {changed_sites[0].name!r} changed its offer during the planning"
-                    )
+                await check_consent(self._store, sources)
                 rounds = [item for kept in plans for item in kept.iterate_rounds()]
                 state = PlanState(compute_digest(document), describe_plan_inputs(self._store.state, rounds))
                 command = CommitPlans(state, expected_digest, names)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 from fedcausal.coordinator.consent import check_thresholds
-from fedcausal.coordinator.searches.attempt import SearchAttempt, SiteLeftError
+from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.searches.enrolment import Assessment, describe_changing_site
 from fedcausal.coordinator.searches.pauses import describe_pause
@@ -20,7 +20,7 @@ from fedcausal.coordinator.searches.preparation import Preparation
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.signatures import record_signatures
 from fedcausal.coordinator.services import Services
-from fedcausal.coordinator.sites.exclusions import list_changed_sites
+from fedcausal.coordinator.sites.exclusions import SitesChangedError, check_consent
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.commands.searches import CommitRoster, FailSearch, PauseSearch, PublishGraph
@@ -41,8 +41,8 @@ _MAX_CRASH_BACKOFF = 3.0
 _MAX_STARVATION_COUNT = 3
 _STARVATION_PAUSE = 20.0
 _RETRY_INTERVAL = 0.5
-# A site that retracts records of the roster restarts the search. It is excluded after this many times.
-_MAX_SITE_CHANGE_COUNT = 3
+# A site that retracts records, or sends an invalid answer, restarts the search at most this many times.
+_MAX_RESTART_COUNT = 3
 # Of all exclusions together. A detail can quote a site's message, and must not make a command too large.
 _MAX_DETAIL_LENGTH = 50_000
 
@@ -63,7 +63,7 @@ class SearchRun:
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
         self._position_at_crash = "", 0
-        self._change_counts: Counter[str] = Counter()
+        self._restart_counts: Counter[str] = Counter()
         # The committed roster has a site that can no longer take part.
         self._needs_new_roster = False
 
@@ -97,12 +97,12 @@ class SearchRun:
                 await self._commit_roster(await self._preparation.prepare_roster(self.pause_search))
             else:
                 await self._search_roster(roster, compute_slots)
-        except SiteLeftError:
-            self._needs_new_roster = True
+        except SitesChangedError as error:
+            self._restart_search(error.names)
         except InvalidAnswerError as error:
             exclusion = ExcludedSite(error.site, "invalid_answer", str(error))
             self._preparation.enrolment.bar_site(exclusion, error.cohort_id)
-            self._needs_new_roster = True
+            self._restart_search([error.site])
         except WorkerCrashedError as error:
             await self._handle_crash(error)
 
@@ -116,15 +116,16 @@ class SearchRun:
             return
         content = await asyncio.to_thread(encode_pack, [graph])
         async with self._site_service.lock_offers(self._status.sites):
-            if not (changed_sites := await list_changed_sites(self._store, roster)):
-                return await self._publish_graph(
-                    roster, content, msgspec.json.decode(graph, type=_GraphCounts)
-                )
+            await check_consent(self._store, roster)
+            await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))
+
+    def _restart_search(self, site_names: Sequence[str]) -> None:
+        """Prepare a new roster because of `site_names`. No site can cause that without end."""
         self._needs_new_roster = True
-        for site in changed_sites:
-            self._change_counts[site.name] += 1
-            if self._change_counts[site.name] >= _MAX_SITE_CHANGE_COUNT:
-                self._preparation.enrolment.bar_site(describe_changing_site(site.name))
+        self._restart_counts.update(site_names)
+        for name in site_names:
+            if self._restart_counts[name] >= _MAX_RESTART_COUNT:
+                self._preparation.enrolment.bar_site(describe_changing_site(name))
 
     async def _commit_roster(self, assessment: Assessment) -> None:
         roster, excluded = assessment.roster, sorted(assessment.excluded, key=lambda site: site.name)

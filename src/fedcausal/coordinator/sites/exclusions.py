@@ -6,6 +6,14 @@ from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, Roster, RosterSite
 
 
+class SitesChangedError(Exception):
+    """The sites `names` have left, or have retracted records, since a roster of them was built."""
+
+    def __init__(self, names: list[str]) -> None:
+        super().__init__(names)
+        self.names = names
+
+
 def find_departure(state: State, name: str) -> ExcludedSite | None:
     """The answers of a site that has left are not used again, even though they are stored."""
     if state.is_revoked(name):
@@ -21,9 +29,10 @@ def find_departure(state: State, name: str) -> ExcludedSite | None:
     return None
 
 
-async def list_changed_sites(store: Store, roster: Roster) -> list[ExcludedSite]:
-    """Return the sites whose consent no longer covers their answers in `roster`, although all are stored."""
-    return [change for site in roster.sites if (change := await find_site_change(store, site))]
+async def check_consent(store: Store, roster: Roster) -> None:
+    """Raise SitesChangedError if a site's offer no longer covers its stored answers in `roster`."""
+    if names := [site.name for site in roster.sites if await find_site_change(store, site)]:
+        raise SitesChangedError(names)
 
 
 async def find_site_change(store: Store, site: RosterSite) -> ExcludedSite | None:
