@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedcausal.protocol.dictionary_file import read_dictionary
+from fedcausal.protocol.queries import COUNT_QUERY_ID
 from tests.support.system_studies import create_study, list_charges, read_graph, run_fedcausal
 
 
@@ -37,8 +38,9 @@ def test_site_with_too_few_records_is_named_and_releases_nothing(study, tmp_path
     assert [(site.name, site.reason) for site in graph.excluded_sites] == [("St Anne's", "too_few_records")]
     assert "St Anne's" in result.stdout
     assert (graph.roster_version, graph.edges) == (expected.roster_version, expected.edges)
-    # The only charge is for the noisy threshold that refused the site.
-    assert len(list_charges(tmp_path / "cluster" / "sites" / "St Anne's")) <= 1
+    # The charges are for two noisy counts that stay at the site, and for the threshold that refused it.
+    query_ids = [query_id for _, query_id in list_charges(tmp_path / "cluster" / "sites" / "St Anne's")]
+    assert query_ids == ["size 0", "schedule 1", COUNT_QUERY_ID]
 
 
 def test_study_with_only_small_sites_is_refused(study):
