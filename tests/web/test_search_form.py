@@ -78,8 +78,8 @@ def check_viewed_subset_is_not_inherited(app, official_settings):
     expect(app.find_search_row("again").locator(".badge").last).to_have_text("official")
 
     add_names(page, "Add variables", "age, sex")
-    expect(page.locator("form")).to_contain_text("in variables, so it runs as exploratory. It costs any")
-    expect(page.locator("form")).to_contain_text("Lowest remaining rho: official")
+    expect(page.locator("form")).to_contain_text("in variables, so it runs as exploratory. It costs nothing")
+    expect(page.locator("form")).to_contain_text("The lowest remaining lifetime rho is")
     submit_form(app, "official subset")
     expect(page.locator("form")).to_contain_text("it will not replace that graph")
     expect(app.find_search_row("official subset")).to_contain_text("published")

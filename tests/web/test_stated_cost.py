@@ -3,10 +3,10 @@
 import re
 from itertools import count
 
-from fedcausal.coordinator.searches.estimate_summary import summarize_estimate
 from playwright.sync_api import expect
 
 from fedcausal.api.endpoints import Quota, SiteCost
+from fedcausal.coordinator.searches.estimate import summarize_estimate
 from tests.support.app_session import start_app
 
 
@@ -34,7 +34,9 @@ def test_form_follows_the_cost_and_stops_if_it_has_risen(tmp_path):
 
 def test_lowest_remaining_rho_is_the_smallest_amount():
     sites = [
-        SiteCost(name, 0.1, 0.1, quota, quota, quota)
+        SiteCost(name, 0.1, quota)
         for name, quota in (("large", Quota(0.147, 1.0)), ("small", Quota(0.06, 0.2)))
     ]
-    assert "lifetime 0.06 of 0.2 (small)" in summarize_estimate("official", "official", (), sites)[-1]
+    assert (
+        "lifetime rho is 0.06 of 0.2, at small" in summarize_estimate("official", "official", (), sites)[-1]
+    )
