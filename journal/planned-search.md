@@ -70,3 +70,6 @@ chain whose sites hold two variables each, the two true edges are now `adjacent`
 `numerics/` has the products, the elimination, the eigenvectors and the elementary functions, and a test forbids the others in `discovery/` and `independence/`.
 The matrix repair needs 40 eigendecompositions. It records the QL rotations and applies them only to the vectors that it needs: at 600 features that takes 58 ms for a few vectors
 and 122 ms for all, against 51 ms for LAPACK on one core. The start value of a binary regressor had used Brent's method, and is the root of a quadratic.
+
+One development study (40 variables, 8 sites, 600,000 rows, without a learned shape) gave the same answers, plan, records and graph twice: with 3 threads and AVX-512, and with one thread,
+kernels compiled for Nehalem, NumPy's baseline code, and the C library's functions without FMA. No other architecture or operating system was tried.
