@@ -82,7 +82,7 @@ class GaussianTester:
             pair_counts=(_ROW_COUNT * (is_held[:, :, None] & is_held[:, None, :])).astype(np.float32),
             subgroup_shares=np.ones((count, count)),
             mean_shifts=np.zeros((count, count)),
-            has_dependent_squares=np.zeros((count, count), bool),
+            square_correlations=np.zeros((count, count)),
             row_counts=np.full(len(is_held), _ROW_COUNT),
         )
 

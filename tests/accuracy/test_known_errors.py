@@ -45,7 +45,8 @@ def test_near_cancellation_gives_no_wrong_mark():
     ],
 )
 def test_cause_without_a_main_effect_is_not_separated(name):
-    assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM).graph)
+    for seed in range(1, 9):
+        assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM, seed).graph)
 
 
 def test_rare_outcome_and_count_of_one_risk_score_are_not_dependent_given_all_causes():

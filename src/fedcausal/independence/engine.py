@@ -75,7 +75,7 @@ class TestEngine:
         for moments, cells in self.pool.map(build_stratum, range(len(self.strata))):
             self.moments.append(moments)
             polynomials.add_cells(cells)
-        self.has_dependent_squares = polynomials.find_dependent_squares()
+        self.square_correlations = polynomials.measure_square_correlations()
         is_periodic = polynomials.find_periodic_effects()
         self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
         if irregular_names is None:

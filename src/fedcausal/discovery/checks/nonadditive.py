@@ -70,16 +70,17 @@ def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 def check_squares(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """The squares of a product and of its factor correlate. No set separates them without a member that
-    depends on both.
+    depends on both. A noisy copy of the product does not, since its square correlates less with the factor's.
     """
     summary = evidence.summary
     starts, matrix, errors = summary.correlations
     is_correlated = np.abs(matrix) > parameters.DEPENDENT_Z * errors
     is_related = np.maximum.reduceat(np.maximum.reduceat(is_correlated, starts[:-1]), starts[:-1], axis=1)
-    is_related |= summary.has_dependent_squares
-    for first, second in np.argwhere(np.triu(summary.has_dependent_squares, 1)).tolist():
+    squares = summary.square_correlations
+    for first, second in np.argwhere(np.triu(squares, 1)).tolist():
         pair = evidence.sort_pair(first, second)
         test = evidence.tests[pair]
-        is_explained = (is_related[first] & is_related[second])[sorted(test.key.given)].any()
+        cells = np.ix_(pair, sorted(test.key.given))
+        is_explained = (is_related[cells] | (squares[cells] > squares[pair])).all(axis=0).any()
         if test.verdict == Verdict.INDEPENDENT and not is_explained:
             yield Finding(pair, UnresolvedReason.POLYNOMIALS, (test.key,))

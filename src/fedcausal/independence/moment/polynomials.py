@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.moment.covariances import Covariances, Indices
+from fedcausal.independence.moment.covariances import Covariances, Floats, Indices
 from fedcausal.independence.moment.moments import MAX_TARGET_DEGREE
 from fedcausal.independence.moment.shapes import find_truncated_bases
 from fedcausal.independence.parameters import CREDIBLE_Z, MIN_IRREGULAR_RATIO, MIN_PROPOSED_EFFECT, NOTABLE_Z
@@ -83,7 +83,8 @@ class PolynomialPool:
         limit = NOTABLE_Z**2 + 3 * int(np.count_nonzero(counts)).bit_length()
         return np.asarray(is_spread & ((strongest**2).sum(axis=1, keepdims=True) > limit))
 
-    def find_dependent_squares(self) -> NDArray[np.bool_]:
-        """Return the pairs whose quadratics correlate, as those of a product and its factor do."""
+    def measure_square_correlations(self) -> Floats:
+        """Return the absolute correlations of the quadratics, or 0 where they are not credible."""
         sums, precisions = np.abs(self._sums[:, -1]), self._precisions[:, -1]
-        return np.asarray(sums > MIN_PROPOSED_EFFECT * precisions + CREDIBLE_Z * np.sqrt(precisions))
+        is_credible = sums > MIN_PROPOSED_EFFECT * precisions + CREDIBLE_Z * np.sqrt(precisions)
+        return np.asarray(np.divide(sums, precisions, out=np.zeros_like(sums), where=is_credible))

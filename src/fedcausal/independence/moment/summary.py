@@ -55,8 +55,8 @@ class Summary:
     subgroup_shares: Floats
     # Shape (variable, variable): by how many deviations either's mean moves where the other is observed.
     mean_shifts: Floats
-    # Shape (variable, variable): their quadratics correlate.
-    has_dependent_squares: NDArray[np.bool_]
+    # Shape (variable, variable): the absolute correlation of their quadratics, or 0 if it is not credible.
+    square_correlations: Floats
     # By stratum.
     row_counts: Floats
 
@@ -137,7 +137,7 @@ class Summary:
             self.pair_counts[:, cells[0], cells[1]],
             self.subgroup_shares[cells],
             self.mean_shifts[cells],
-            self.has_dependent_squares[cells],
+            self.square_correlations[cells],
             self.row_counts,
         )
 
@@ -269,7 +269,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         pair_counts,
         subgroup_shares,
         shift_sums / (pair_counts.sum(axis=0) + 1),
-        engine.has_dependent_squares,
+        engine.square_correlations,
         np.array([moments.record_count for moments in engine.moments]),
     )
 
