@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedcausal.coordinator.consent import conceal_roster
+from fedcausal.coordinator.state.records import RosterState
 from fedcausal.replication.interface import SegmentUnavailableError
 
 
@@ -12,7 +13,8 @@ def test_unavailable_offer_fails_the_read_instead_of_concealing_the_site():
         raise SegmentUnavailableError(digest)
 
     sites = {"north": SimpleNamespace(offer=SimpleNamespace(digest="offer"), is_offer_unconfirmed=False)}
-    state = SimpleNamespace(sites=sites, get_roster=lambda _: SimpleNamespace(cohort_ranges=sites))
+    roster = RosterState("roster", 0.0, cohort_ranges={"north": (0, 0)})
+    state = SimpleNamespace(sites=sites, get_roster=lambda _: roster)
     store = SimpleNamespace(state=state, read_offer=read_offer)
     with pytest.raises(SegmentUnavailableError):
         asyncio.run(conceal_roster(store, "version", None))

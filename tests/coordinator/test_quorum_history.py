@@ -5,12 +5,19 @@ import re
 import numpy as np
 import pytest
 
+from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.settings import Quorum
 from testbed.coordinator_cluster import wait_until
 from testbed.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_roster_life_cycle import start_sites
+
+
+@pytest.fixture(autouse=True)
+def retry_refusals_soon(monkeypatch):
+    """A site that only repeats its offer is otherwise asked again after 30 s."""
+    monkeypatch.setattr(dispatch, "REFUSAL_RETRY_INTERVAL", 1.0)
 
 
 def replace_cohorts_and_fail(site, *tables):

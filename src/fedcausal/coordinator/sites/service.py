@@ -51,6 +51,7 @@ from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import COUNT_QUERY_ID, compute_query_id
@@ -294,7 +295,7 @@ def _remove_approval(request: OrderedOffer) -> OrderedOffer:
         request,
         status="not_approved",
         cohorts=(),
-        variables=(),
+        definitions=Dictionary(()),
         previous_export=None,
         dictionary_digests=(),
         cohort_signatures={},
