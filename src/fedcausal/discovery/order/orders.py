@@ -30,6 +30,10 @@ _SWEEP_COUNT = 5
 _CHAIN_COUNT = 8
 # A second consensus replaces the first if it needs this many fewer edges.
 _MIN_REMOVED_COUNT = 5
+# The bias share rises to this, as the share of the edges that it would remove crosses the range.
+_MAX_BIAS_SHARE, _REMOVED_SHARE_RANGE = 0.28, (0.06, 0.12)
+# A smaller graph counts as this many edges, so that a few cannot raise the bias share.
+_MIN_EDGE_COUNT = 150
 # One factor fits any three variables.
 _MIN_FACTOR_SIZE = 4
 
@@ -68,7 +72,7 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     ]
     is_parent = _fit_graph(create_pairwise_model(summary.order_correlations), pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
-    model = create_pairwise_model(correct_variances(summary, is_parent))
+    model = _fit_bias_share(create_pairwise_model(correct_variances(summary, is_parent)), pilot)
     run_chain = partial(_run_chain, model, must_precede, ranks)
     positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
     orders = summarize_orders(summary, positions, must_precede)
@@ -77,6 +81,19 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     consensus = summarize_orders(summary, refined, must_precede).consensus
     counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (orders.consensus, consensus)]
     return replace(orders, consensus=consensus) if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else orders
+
+
+def _fit_bias_share(model: Model, positions: NDArray[np.int16]) -> Model:
+    """Raise the model's bias share if many edges of the order `positions` are small beside their paths.
+
+    Curved risks, and slopes that differ by site, leave many such edges. A linear model has few.
+    """
+    tolerant = model._replace(bias_share=_MAX_BIAS_SHARE)
+    edge_count, remaining_count = (int(_fit_graph(item, positions).sum()) for item in (model, tolerant))
+    removed_share = (edge_count - remaining_count) / max(edge_count, _MIN_EDGE_COUNT)
+    lower, upper = _REMOVED_SHARE_RANGE
+    weight = min(max((removed_share - lower) / (upper - lower), 0.0), 1.0)
+    return model._replace(bias_share=model.bias_share + weight * (_MAX_BIAS_SHARE - model.bias_share))
 
 
 def _rank_variables(summary: Summary) -> Indices:
@@ -120,7 +137,7 @@ def summarize_orders(
 ) -> Orders:
     """`positions` has the position of each variable in each sampled order."""
     pilot = _fit_graph(create_pairwise_model(summary.order_correlations), positions[-1])
-    model = create_pairwise_model(correct_variances(summary, pilot))
+    model = _fit_bias_share(create_pairwise_model(correct_variances(summary, pilot)), positions[-1])
     selected = positions[:: -(-len(positions) // _GRAPH_COUNT)]
     is_parent = np.array([_fit_graph(model, row) for row in selected])
     for derived, inputs in summary.inputs.items():
