@@ -64,10 +64,11 @@ def estimate_edge_probabilities(
     is_dependent = np.array([test.verdict == Verdict.DEPENDENT for test in tests.values()])
     effect_counts = np.bincount(x, is_dependent & (effects[: len(tests)] < _MAX_COUNTED_EFFECT), size)
     rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
+    forward_shares = (orders.positions[:, x] < orders.positions[:, y]).mean(axis=0)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(
         _INTERCEPT
-        + compute_log(rates[x])
+        + compute_log(forward_shares * rates[x] + (1 - forward_shares) * rates[y])
         + _SHARE_EXPONENT * compute_log(orders.edge_shares[x, y] + _MIN_EDGE_SHARE)
         + _RATIO_EXPONENT * compute_log(ratios[x * size + y])
     )
