@@ -4,6 +4,7 @@ from functools import cache
 
 import pytest
 
+from benchmarks.clinical.churn import search_with_plan
 from benchmarks.scoring import get_marks
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import create_random_network
@@ -40,14 +41,14 @@ def compute_marks_around_addition(network_seed):
     case = create_random_network("linear", 15, network_seed)
     dictionary, tables = build_study(case, (100_000, 25_000), seed=1)
     first, added = tables.values()
-    sites = PooledSites(dictionary, {"site": first}, 0, thread_count=1)
-    graphs = [run_reference(sites).graph]
-    sites.add_cohort("site", added)
-    graphs.append(run_reference(sites).graph)
+    sites, grown = (PooledSites(dictionary, {"site": first}, 0, thread_count=1) for _ in range(2))
+    grown.add_cohort("site", added)
+    # An addition answers the committed plan.
+    graphs = run_reference(sites).graph, search_with_plan(grown, sites)
     return [{item for item in get_marks(graph.edges).items() if item[1] != "circle"} for graph in graphs]
 
 
-UNSTABLE_SEEDS = 11, 18, 20, 22
+UNSTABLE_SEEDS = 15, 17
 MARK_UNSTABLE = mark_open("more records move one or two marks across the threshold of publication")
 
 
