@@ -128,3 +128,21 @@ def test_kernel_gets_no_subnormal_coefficient():
     family = Family(Levels("y00"), ((Levels("a"),),) * 3, coefficients=(0.0, 1e-36, -1e-40, 1e-6))
     [model] = site.build_design([family]).models
     assert [term.coefficient for term in model.terms] == [0.0, 0.0, 0.0, 1e-6]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the floor adds the squares of two changes to the same sum"
+)
+def test_constant_response_and_an_intercept_together_keep_the_floor():
+    """Both move the score of `a`: the response as a product of features, and the intercept as a fitted value."""
+    generator, names = np.random.default_rng(0), [f"z{index:02}" for index in range(24)]
+    columns = {name: generator.integers(20, 90, ROW_COUNT).astype(float) for name in names}
+    site = create_site(columns | {"a": generator.random(ROW_COUNT) < 0.05})
+    responses = (Spline(name, (0.0006, 0.0009), (1.0, 0.0), 1.0) for name in names)
+    design = site.build_design(
+        [
+            Family(item, ((Levels("a"),),), coefficients=(-0.6, 0.0), term_weights=(100.0,))
+            for item in responses
+        ]
+    )
+    assert measure_floor_ratio(design, {("a",): (0, 1)}, dict.fromkeys(names, 50.0)) <= 1
