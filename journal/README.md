@@ -68,6 +68,7 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [pooled-speed](pooled-speed.md) | The pooled search on one core |
 | [port-443](port-443.md) | Port 443 behind a stock proxy |
 | [ported-cases](ported-cases.md) | Ports of the independent reproduction scripts |
+| [privacy-review-of-answer-version-4](privacy-review-of-answer-version-4.md) | An independent privacy review of answer version 4 |
 | [promise-checker](promise-checker.md) | The promise checker |
 | [query-kinds](query-kinds.md) | One object for each kind of query |
 | [reading-exports](reading-exports.md) | Reading hospital exports |

@@ -111,7 +111,7 @@ from the real sums, before clipping. The floor requires a deviation of 17.9, and
 It costs honest plans 9% to 28% more noise on effects, and three times the noise on rare entries of the information. The method lost 2 to 3 points of clear edges to an earlier version of it.
 Two of its terms are estimates, so **this part of the floor is tested, not proved.** The guarantee of rho does not depend on it.
 
-An independent review by another model found four more gaps. Each now has a test.
+An independent review by another model found four more gaps. Each now has a test. [A later review](privacy-review-of-answer-version-4.md) found four others.
 
 | Gap | Before | After |
 |---|---|---|

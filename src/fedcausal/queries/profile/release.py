@@ -12,6 +12,7 @@ count's 1. Owners have no tied value, so the contrast for a bin and a level move
 a bin. That changes two adjacent sums by J with opposite signs, and the count unit is the largest norm of the
 released frequencies of such a vector, which is 1.06 J or more. The contrast for a level alone spreads J over
 each owner's bins, which has a norm under J unless a bin has over 1 / MAX_OWNER_COUNT of the records.
+Owners that equal each other, or whose values are more than a bin apart, are outside this bound.
 
 Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
 them.
