@@ -217,7 +217,8 @@ def test_bounds_of_pairs_that_the_site_lacks_do_not_show_its_correlations(regist
     visible, complete = list_bounds(concealment.conceal_graph(graph)), list_bounds(graph)
     assert complete != list_bounds(registry.graph)
     assert visible == list_bounds(concealment.conceal_graph(registry.graph))
-    assert np.greater_equal(visible, complete).all() and np.median(visible) < 1
+    assert np.greater_equal(visible, complete).all() and min(visible) < 1
+    assert np.less(visible, 1).tolist() == np.less_equal(complete, 0.2).tolist()
 
 
 def test_batches_and_keys_have_the_same_concealed_tests(registry):

@@ -134,7 +134,7 @@ def test_kernel_gets_no_subnormal_coefficient():
     strict=True, raises=AssertionError, reason="the floor adds the squares of two changes to the same sum"
 )
 def test_constant_response_and_an_intercept_together_keep_the_floor():
-    """Both move the score of `a`: the response as a product of features, and the intercept as a fitted value."""
+    """Both move the score of `a`: the response as a feature, and the intercept as a fitted value."""
     generator, names = np.random.default_rng(0), [f"z{index:02}" for index in range(24)]
     columns = {name: generator.integers(20, 90, ROW_COUNT).astype(float) for name in names}
     site = create_site(columns | {"a": generator.random(ROW_COUNT) < 0.05})
