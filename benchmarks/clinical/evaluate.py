@@ -1,10 +1,11 @@
 """Generates clinical studies, searches each with and without tiers, and prints one table of scores.
 
 python -m benchmarks.clinical.evaluate WORK_DIRECTORY [--generator development] [--sizes small medium]
-    [--seeds 1 2 3] [--command run|reference] [--tiers without with] [--details] [OPTIONS OF THE COMMAND]
+    [--seeds 1 2 3] [--command run|reference|quarterly] [--tiers without with] [--details] [ITS OPTIONS]
 
-A size is a name in SIZES, or VARIABLES,SITES,ROWS. Both commands add the same privacy noise. Studies stay in
-WORK_DIRECTORY and are reused, unless --delete-studies is given; searches are always repeated.
+A size is a name in SIZES, or VARIABLES,SITES,ROWS. `run` and `reference` add the same privacy noise.
+`quarterly` is the reference at the price of a quarterly export. Studies stay in WORK_DIRECTORY and are
+reused, unless --delete-studies is given; searches are always repeated.
 """
 
 import argparse
@@ -17,10 +18,16 @@ from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
+from msgspec.structs import replace
 
 from benchmarks.clinical.scorer import format_errors, format_table, score_graph_file
 from benchmarks.clinical.truth import TRUTH_FILE_NAME, list_tiers, read_truth
+from fedcausal.protocol.dictionary import Tier
+from fedcausal.protocol.dictionary_file import write_dictionary
+from fedcausal.protocol.graph_document import encode_graph
+from fedcausal.protocol.roster import NoisePlan
+from fedcausal.simulation.local_study import open_study
+from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
 
 # Variables, sites and rows.
 SIZES = {
@@ -29,6 +36,8 @@ SIZES = {
     "large": (300, 40, 10_000_000),
     "full": (300, 40, 500_000_000),
 }
+# One of the 20 exports of five years, at the default lifetime budget.
+QUARTERLY_NOISE_PLAN = NoisePlan(0.03125, floor_share=0.15625)
 
 
 def parse_size(text: str) -> tuple[int, int, int]:
@@ -36,15 +45,31 @@ def parse_size(text: str) -> tuple[int, int, int]:
     return variable_count, site_count, row_count
 
 
+def add_tier_column(study_directory: Path, output_directory: Path) -> Path:
+    """Return a study with the sites of `study_directory`, whose dictionary has the true tiers."""
+    tiers = enumerate(list_tiers(read_truth(study_directory).nodes))
+    items = tuple(Tier(*item) for item in sorted((name, number) for number, names in tiers for name in names))
+    shutil.rmtree(output_directory, ignore_errors=True)
+    output_directory.mkdir()
+    (output_directory / "sites").symlink_to(study_directory.resolve() / "sites")
+    dictionary = replace(open_study(study_directory).dictionary, tiers=items)
+    write_dictionary(output_directory / "variables.csv", dictionary)
+    return output_directory
+
+
+def search_at_quarterly_price(study_directory: Path, output_directory: Path, seed: int) -> Path:
+    """Run the pooled reference in this process, and return the path of its graph."""
+    study = open_study(study_directory)
+    sites = PooledSites(study.dictionary, open_tables(study), seed, QUARTERLY_NOISE_PLAN)
+    output_directory.mkdir(exist_ok=True)
+    (output_directory / "graph.json").write_bytes(encode_graph(run_reference(sites).graph))
+    return output_directory / "graph.json"
+
+
 def search_study(
-    command: str, study_directory: Path, output_directory: Path, has_tiers: bool, arguments: Sequence[str]
+    command: str, study_directory: Path, output_directory: Path, arguments: Sequence[str]
 ) -> Path:
     """Run `fedcausal COMMAND` from this interpreter's environment, and return the path of its graph."""
-    if has_tiers:
-        knowledge_path = study_directory / "tiers.json"
-        tiers = list_tiers(read_truth(study_directory).nodes)
-        knowledge_path.write_bytes(msgspec.json.encode({"tiers": tiers}))
-        arguments = [*arguments, "--knowledge", str(knowledge_path)]
     shutil.rmtree(output_directory, ignore_errors=True)
     executable = Path(sys.executable).with_name("fedcausal")
     process = subprocess.run(
@@ -65,7 +90,7 @@ def main() -> None:
     parser.add_argument("--generator", choices=["development", "held_out"], default="development")
     parser.add_argument("--sizes", nargs="+", type=parse_size, default=[SIZES["small"], SIZES["medium"]])
     parser.add_argument("--seeds", nargs="+", type=int, default=[1, 2, 3])
-    parser.add_argument("--command", choices=["run", "reference"], default="run")
+    parser.add_argument("--command", choices=["run", "reference", "quarterly"], default="run")
     parser.add_argument("--tiers", nargs="+", choices=["without", "with"], default=["without", "with"])
     parser.add_argument("--details", action="store_true", help="list the false claims of each search")
     parser.add_argument("--delete-studies", action="store_true")
@@ -81,10 +106,14 @@ def main() -> None:
                 generator.write_study(study_directory, seed, *size)
             for tiers in options.tiers:
                 start_time = time.monotonic()
-                arguments = ["--seed", str(seed), *command_arguments]
-                graph_path = search_study(
-                    options.command, study_directory, directory / f"{tiers}-tiers", tiers == "with", arguments
-                )
+                output_directory, searched = directory / f"{options.command}-{tiers}-tiers", study_directory
+                if tiers == "with":
+                    searched = add_tier_column(study_directory, directory / "study-with-tiers")
+                if options.command == "quarterly":
+                    graph_path = search_at_quarterly_price(searched, output_directory, seed)
+                else:
+                    arguments = ["--seed", str(seed), *command_arguments]
+                    graph_path = search_study(options.command, searched, output_directory, arguments)
                 score = score_graph_file(read_truth(study_directory), graph_path)
                 label = "{} variables, {} sites, {:,} rows, {} tiers".format(*size, tiers)
                 scores[label].append(score)

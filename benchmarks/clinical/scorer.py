@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.clinical.truth import Truth, read_truth
-from fedcausal.protocol.graph_document import decode_graph
+from fedcausal.protocol.graph_document import Separation, decode_graph
 from fedcausal.simulation.synthetic.projection import build_mag, list_ancestor_sets
 
 NamePair = tuple[str, str]
@@ -116,6 +116,14 @@ def score_graph_file(truth: Truth, graph_path: Path) -> Score:
     return score_pairs(truth, graph.edges, graph.never_observed)
 
 
+def count_exceeded_bounds(truth: Truth, separations: Iterable[Separation]) -> tuple[int, int]:
+    """Return how many true edges exceed the bound of their separation, and how many are separated."""
+    bounds = {frozenset((item.x, item.y)): item.effect_upper for item in separations}
+    effects = {frozenset((edge.cause, edge.effect)): edge.partial_correlation for edge in truth.strengths}
+    pairs = bounds.keys() & effects.keys()
+    return sum(effects[pair] > bounds[pair] for pair in pairs), len(pairs)
+
+
 def format_table(scores_by_label: Mapping[str, Sequence[Score]]) -> str:
     """Return a Markdown table. Counts are means over a label's scores, and shares are ratios of totals."""
     rows = [["", *(heading for heading, _, _ in COLUMNS)], ["---"] * (len(COLUMNS) + 1)]
@@ -161,6 +169,9 @@ def main() -> None:
     options = parser.parse_args()
     score = score_graph_file(read_truth(options.study_directory), options.graph_path)
     print(format_table({str(options.graph_path): [score]}))
+    separations = decode_graph(options.graph_path.read_bytes()).separated
+    counts = count_exceeded_bounds(read_truth(options.study_directory), separations)
+    print("{} of {} separated true edges exceed their bound".format(*counts))
     if options.details:
         print(format_errors(score))
 

@@ -28,7 +28,7 @@ from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from fedcausal.independence.family import parameters
 from fedcausal.ingest.table import CohortTable
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.graph_document import GraphDocument, encode_graph
+from fedcausal.protocol.graph_document import encode_graph
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.simulation.local_study import open_study
@@ -63,14 +63,6 @@ def load_study(name: str, seed: int, size: tuple[int, int, int], work_directory:
     return study.dictionary, open_tables(study), truth
 
 
-def count_exceeded_bounds(graph: GraphDocument, truth: clinical.Truth) -> tuple[int, int]:
-    """Return how many true edges exceed the bound of their separation, and how many are separated."""
-    bounds = {frozenset((item.x, item.y)): item.effect_upper for item in graph.separated}
-    effects = {frozenset((edge.cause, edge.effect)): edge.partial_correlation for edge in truth.strengths}
-    pairs = bounds.keys() & effects.keys()
-    return sum(effects[pair] > bounds[pair] for pair in pairs), len(pairs)
-
-
 def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str, scorer.Score]:
     """Search one study and print a line. Return its clinical scores, by the label of the table's row."""
     with tempfile.TemporaryDirectory() as work_directory:
@@ -100,7 +92,9 @@ def measure_study(name: str, seed: int, options: argparse.Namespace) -> dict[str
     if not isinstance(truth, clinical.Truth):
         return {}
     print(
-        "  {} of {} separated true edges exceed their bound".format(*count_exceeded_bounds(graph, truth)),
+        "  {} of {} separated true edges exceed their bound".format(
+            *scorer.count_exceeded_bounds(truth, graph.separated)
+        ),
         file=sys.stderr,
     )
     graphs = {name: graph}
