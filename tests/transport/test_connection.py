@@ -46,16 +46,27 @@ def start_server(tmp_path):
         yield start_with_response
 
 
-def fetch_content(urls, retry_timeout=0.0, **options):
+def fetch_content(urls, retry_timeout=0.0, should_retry=True, **options):
     credential = Credential("analyst", "analyst", "token", "test", tuple(urls), AUTHORITY.certificate_pem)
     with contextlib.closing(Connection(credential, retry_timeout, **options)) as connection:
-        return connection.send_request("GET", "/path").content
+        return connection.send_request("GET", "/path", should_retry=should_retry).content
 
 
 def test_request_moves_to_the_next_replica_and_follows_its_hint(start_server):
     leader_url, _ = start_server(200, b"result")
     urls = [start_server(500)[0], start_server(503, headers=[(LEADER_HEADER, leader_url)])[0]]
     assert fetch_content(urls, retry_timeout=60) == b"result"
+
+
+def test_request_without_retries_follows_one_hint(start_server):
+    """Otherwise a charge never reaches the leader if the reads before it always end at a follower."""
+    leader_url, leader_paths = start_server(200, b"result")
+    follower_url, _ = start_server(503, headers=[(LEADER_HEADER, leader_url)])
+    assert fetch_content([follower_url, leader_url], should_retry=False) == b"result"
+    for url, _ in (start_server(503), start_server(503, headers=[(LEADER_HEADER, follower_url)])):
+        with pytest.raises(UnavailableError):
+            fetch_content([url, follower_url, leader_url], should_retry=False)
+    assert len(leader_paths) == 1
 
 
 @pytest.mark.parametrize("authority", [None, create_authority("test")])

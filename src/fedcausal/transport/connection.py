@@ -158,6 +158,7 @@ class Connection:
         """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome.
 
         A response from a replica without a quorum is returned only after the others have been tried.
+        Without `should_retry`, the request is repeated only once, at the leader that a follower names.
         """
         request = Request(method, path, response_timeout, content, content_type, params)
         deadline = time.monotonic() + self._retry_timeout
@@ -212,7 +213,7 @@ class Connection:
             self._advance_route(
                 route, next_url, 0 if attempt_index else min(_MAX_BACKOFF, 0.05 * round_count)
             )
-            if not should_retry:
+            if not should_retry and not (is_followed and attempt_count == 1):
                 raise failure
 
     def _report_position(self, position: str, should_retry: bool) -> None:
