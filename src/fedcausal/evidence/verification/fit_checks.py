@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.fit import advance_fit, read_answers, start_fit
-from fedcausal.effects.fit_records import FIT_CODE_VERSION, Fit, FitPlan
+from fedcausal.effects.fit_records import FIT_CODE_VERSION, Fit, FitPlan, decode_fit, encode_fit
 from fedcausal.effects.models import find_scope
 from fedcausal.effects.prediction import predict_models
 from fedcausal.evidence.verification.checks import Check, build_check
@@ -22,11 +22,16 @@ _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2e-4, 2e-6
 
 
 def check_fits(
-    fits: Sequence[Fit], roster: Roster, answers: AnswerSource, withheld_sites: Collection[str]
+    members: Sequence[bytes], roster: Roster, answers: AnswerSource, withheld_sites: Collection[str]
 ) -> Check:
+    """`members` has each encoded `Fit` of the bundle."""
     problems = []
-    current = [fit for fit in fits if fit.plan.code_version == FIT_CODE_VERSION]
-    for fit in current:
+    fits = [(decode_fit(member), member) for member in members]
+    current = [(fit, member) for fit, member in fits if fit.plan.code_version == FIT_CODE_VERSION]
+    for fit, member in current:
+        # Decoding skips unknown fields, which a reader of the file would take for verified.
+        if encode_fit(fit) != member:
+            problems.append(f"fit {fit.plan.fit_id} is not in canonical form")
         try:
             problems += [
                 f"fit {fit.plan.fit_id}: {item}" for item in _check_fit(fit, roster, answers, withheld_sites)
@@ -47,6 +52,9 @@ def _check_fit(
         return
     if not _has_expected_model(fit.plan, roster, answers):
         yield "its model does not follow from its question and the sites' marginals"
+    used_sites, absent_sites = set(fit.plan.site_names), {item.site for item in fit.plan.absent_sites}
+    if used_sites & absent_sites or {site for site, _ in fit.plan.sources} - used_sites - absent_sites:
+        yield "it misstates which of the sites with its variables are absent"
     expected = start_fit(fit.plan)
     for index, fit_round in enumerate(fit.rounds):
         # Each round continues from the stored one, whose coefficients the sites signed.
@@ -79,7 +87,8 @@ def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) ->
     }
     prediction = predict_models(find_scope(consortium, plan.estimand.question), allowances)[plan.model_index]
     model = prediction.model
-    return _is_close(
+    position = plan.model_index, plan.model_count
+    return position == (prediction.model_index, prediction.model_count) and _is_close(
         (plan.estimand, plan.family, plan.main_term_count, plan.cohorts),
         (model.estimand, model.family, model.main_term_count, prediction.cohorts),
     )

@@ -276,7 +276,8 @@ class _Verifier:
         if not is_recomputable(self._roster):
             return Check("fits", "skipped", f"the fits were not repeated: {describe_release(self._roster)}")
         answers = CheckedAnswers(self._bodies, self._roster)
-        return check_fits(self._bundle.read_fits(), self._roster, answers, self._withheld_sites)
+        members = list(map(self._bundle.read_member, self._bundle.list_members(layout.FIT_PREFIX)))
+        return check_fits(members, self._roster, answers, self._withheld_sites)
 
     def _check_replay(self) -> Check:
         if self._limits:
