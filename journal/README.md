@@ -29,6 +29,7 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [epochs](epochs.md) | Epochs: five years of nightly graphs on one budget |
 | [evidence-bundles](evidence-bundles.md) | Evidence bundles, explanations and exports |
 | [failover](failover.md) | Continuing within 3 s of losing the leader |
+| [false-separations](false-separations.md) | When a separation is too doubtful to publish |
 | [family-method](family-method.md) | The skeleton from family regressions |
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
 | [family-tables](family-tables.md) | One table for a variable and its neighbours |
@@ -103,4 +104,5 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
+| [whole-studies](whole-studies.md) | The family method on whole studies |
 | [yardsticks](yardsticks.md) | Yardsticks for dense and real data |

@@ -8,7 +8,7 @@ partial correlation of 0.05, and z over 10. The goal is 80%, within three limits
 `separated`, and false `unresolved` pairs at most 15% of the true edges.
 
 The family method replaced those rules in release 0.8.0. **This file records its prototype:** the design, the options, and the results and failures at that time.
-[Planned search](planned-search.md) has how it entered the product, `docs/method.md` and `docs/search.md` describe it as it is now, and `docs/accuracy.md` has its current figures.
+[Planned search](planned-search.md) has how it entered the product, [whole studies](whole-studies.md) and [false separations](false-separations.md) have the later changes, `docs/method.md` and `docs/search.md` describe it as it is now, and `docs/accuracy.md` has its current figures.
 This command scores the product's search, with and without each check:
 
 ```sh

@@ -60,11 +60,11 @@ The first three rows, and the baseline of the fourth, have three development and
 | The orders of the likelihood as an eighth of the samples | 9% to 12% fewer marks, and the same rate of errors |
 | Four or seven candidate sets | At most 5% more marks, more wrong ones, and the same churn |
 | Pruning by 0.5 or 2 errors | No difference |
-| Trusting moments where a row-level test refutes them | With an interaction that nine effects share, both scores put a cause last, and it became a collider. Hence `Adjacencies.is_biased` |
+| Trusting moments where a row-level test refutes them | With an interaction that nine effects share, both scores put a cause last, and it became a collider. The family skeleton corrects that order instead ([hard cases](hard-cases.md)) |
 
 ## Unused seeds and the held-out generator
 
-`python -m experiments.family_method.measure_marks development held_out --seeds 101 102 103 104 105 --size SIZE`, in process with privacy noise at a rho of 0.125. Nothing was tuned after these runs.
+The prototype ran on seeds 101 to 105, in process with privacy noise at a rho of 0.125. [Accuracy](../docs/accuracy.md) has the product's figures. Nothing was tuned after these runs.
 "Arrowhead" is the share of the clear edges that are `adjacent` and have an arrowhead at the effect.
 
 | Size | Generator | Skeleton | Arrowhead; with tiers | Marks; with tiers | Wrong in all ten graphs | Churn without tiers |
@@ -123,8 +123,6 @@ That is a statement of ignorance, not a probability: most of them have no edge.
 
 ## Next
 
-1. Land the family skeleton with `experiments/family_method/marks.py`. Then delete the provisional facts of `facts.py` and the replicates of `support.py`, and move the reasons of marks out of `Reporter`,
-   which still reads the old skeleton. The flag `borderline` of a separation should then come from its interval; it still comes from replicates.
-2. Facts use only moment tests. A family's nested tests have less bias. Halving the bias deviation from 0.3 to 0.15 gave a tenth more marks, so that should help, perhaps also on the surveys.
-3. Several weak witnesses of one arrowhead do not add up. A deviance of 9 instead of 16 gave a tenth more marks at the same rate of errors.
-4. Measure the marks at the price of a quarterly epoch, and at 500 million rows.
+1. Facts use only moment tests. A family's nested tests have less bias. Halving the bias deviation from 0.3 to 0.15 gave a tenth more marks, so that should help, perhaps also on the surveys.
+2. Several weak witnesses of one arrowhead do not add up. A deviance of 9 instead of 16 gave a tenth more marks at the same rate of errors.
+3. Measure the marks at 500 million rows.

@@ -72,6 +72,5 @@ A chain takes 0.2 s on one core with 120 variables, 1.0 s on the development gen
 
 ## Next
 
-- The skeleton of 0.6.0 still takes its parents and rivals from the likelihood, because its withdrawal rules are tuned to them. Giving it the sampled order was not tried.
-  The family method uses only the sampler. When it lands, delete `recombination.py`, `_search_order` and `Model.is_pairwise`, and sample once for both the plan and the marks.
 - On `registry`, chains end 10 to 20 edges apart, against 2 on the clinical studies. Moves of whole blocks, or a limit on the parents, should help both mixing and time.
+- [Whole studies](whole-studies.md#the-order) has the later changes: 8 chains for both the plan and the marks, a refined consensus, and a bias share that is fitted to the study.
