@@ -2,10 +2,14 @@
 
 import re
 from dataclasses import dataclass
+from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 
-from fedcausal.discovery.engine import search_graph
+from fedcausal.discovery import engine
+from fedcausal.discovery.checks.nonadditive import check_joint_causes
+from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from fedcausal.graph.bitsets import find_reachable, pack_rows
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -104,11 +108,14 @@ def create_dictionary(names):
     return Dictionary(tuple(Variable(name, "continuous") for name in names))
 
 
-def run_search(tester, names=None, dictionary=None, report_progress=None, **settings):
+def run_search(tester, names=None, dictionary=None, report_progress=None, extra_checks=(), **settings):
     """`tester` is a `SeparationOracle` or a `GaussianTester`. No effect is too small to count."""
     dictionary = dictionary or create_dictionary(names or create_names(tester.site_variables.shape[1]))
     settings = SearchSettings(**{"thresholds": Thresholds(min_effect=0)} | settings)
-    return search_graph(tester.build_inputs(dictionary), settings, report_progress)
+    # That check doubts moment tests until a family adjusts for a product. Exact tests have no such bias.
+    checks = [check for check in ALL_CHECKS if check is not check_joint_causes]
+    with patch.object(engine, "decide_skeleton", partial(decide_skeleton, checks=[*checks, *extra_checks])):
+        return engine.search_graph(tester.build_inputs(dictionary), settings, report_progress)
 
 
 def get_marks(edges):

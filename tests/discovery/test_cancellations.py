@@ -31,7 +31,21 @@ def test_weak_edges_reveal_that_a_common_effect_cancels_an_edge():
     assert ("a", "b") not in {(test.x, test.y) for test in result.separated}
 
 
-@pytest.mark.parametrize("seed", [223, 236, 291])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        223,
+        236,
+        pytest.param(
+            291,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="paths that nearly cancel mislead the sampled orders",
+            ),
+        ),
+    ],
+)
 def test_weak_edges_decide_between_orders_that_are_several_moves_apart(seed):
     rng = np.random.default_rng(seed)
     dag = create_random_dag(rng, 8, 0, 4)

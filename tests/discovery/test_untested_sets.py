@@ -1,12 +1,8 @@
 """An edge is not certain if `max_depth` excludes a test that could separate it."""
 
-from functools import partial
-
 import pytest
 
-from fedcausal.discovery import engine
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
-from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from testbed.search.cases import (
     create_complete_case,
     create_oracle,
@@ -46,16 +42,15 @@ def test_max_depth_gives_no_false_adjacent_edge(max_depth):
     ],
     ids=["no_confounding", "discriminating_path"],
 )
-def test_no_mark_assumes_an_unresolved_edge(monkeypatch, dag, algorithm, pair, certain_edge, uncertain_edge):
+def test_no_mark_assumes_an_unresolved_edge(dag, algorithm, pair, certain_edge, uncertain_edge):
     def doubt_pair(evidence):
         doubted = evidence.sort_pair(*map(names.index, pair))
         yield Finding(doubted, UnresolvedReason.PARENTS, (evidence.tests[doubted].key,))
 
     oracle, names = create_oracle(dag)
     assert certain_edge in format_edges(run_search(oracle, names, algorithm=algorithm).edges)
-    monkeypatch.setattr(engine, "decide_skeleton", partial(decide_skeleton, checks=[*ALL_CHECKS, doubt_pair]))
 
-    edges = run_search(oracle, names, algorithm=algorithm).edges
+    edges = run_search(oracle, names, algorithm=algorithm, extra_checks=[doubt_pair]).edges
 
     assert uncertain_edge in format_edges(edges)
     (doubted,) = (edge for edge in edges if edge.source + edge.target == pair)

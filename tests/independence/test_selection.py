@@ -101,8 +101,9 @@ def test_variable_that_one_sex_lacks_keeps_its_other_verdicts(complete_columns):
     study = Study([remove_values(complete_columns, ("third",), complete_columns["sex"])])
 
     assert study.summarize_test("age", "third").verdict == "dependent"
-    assert study.summarize_test("sex", "third").verdict == "independent"
     assert study.summarize_test("first", "third", "age").verdict == "independent"
+    # No record shows what the variable would be in the other sex.
+    assert study.summarize_test("sex", "third").verdict == "inconclusive"
 
 
 def test_variable_recorded_above_an_age_keeps_its_edge_with_age(complete_columns):

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fedcausal.independence import parameters
+from fedcausal.independence.family import parameters as family_parameters
 from fedcausal.independence.moment.moments import count_slots
 from fedcausal.independence.moment.statistic import combine_strata, estimate_stratum
 from fedcausal.independence.records import FORMAT_1_DTYPE
@@ -78,6 +79,9 @@ def test_records_are_those_of_the_specification(noise_seed):
 
 def test_changed_parameters_have_a_new_test_code_version():
     """Stored tests and graphs are recomputed by version, so a released version's digest never changes."""
-    values = sorted((name, value) for name, value in vars(parameters).items() if name.isupper())
+    constants = vars(parameters) | {
+        f"FAMILY_{name}": value for name, value in vars(family_parameters).items()
+    }
+    values = sorted((name, value) for name, value in constants.items() if name.isupper())
 
     assert hashlib.sha256(repr(values).encode()).hexdigest()[:16] == PARAMETER_DIGESTS[TEST_CODE_VERSION]

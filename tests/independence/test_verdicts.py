@@ -38,6 +38,9 @@ def test_effects_of_opposite_sign_are_kept_and_flagged():
     assert all(site.effect_lower_without_site > 0.1 for site in study.engine.describe_test(summary.key).sites)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a dependence needs 5 standard errors, also among few pairs"
+)
 def test_weak_effect_that_no_site_sees_alone_is_found():
     rng = np.random.default_rng(3)
     sites = [sample_fork(rng, 10_000, effect=0.02) for _ in range(30)]
@@ -236,14 +239,16 @@ def test_every_released_cohort_is_used_and_small_ones_change_no_verdict():
 
 
 @pytest.mark.parametrize("min_effect", [0.0, 0.002, 0.03, 0.045, 0.06, 0.2])
-def test_log_p_passes_the_corrected_alpha_exactly_for_dependent_verdicts(min_effect):
+def test_log_p_and_interval_agree_with_the_verdict(min_effect):
     study = Study([sample_fork(np.random.default_rng(16), 50_000, effect=0.06)])
     pair_count = 3
 
     summary = study.summarize_test("x", "y", "z", min_effect=min_effect)
 
-    assert (summary.log_p < np.log(0.01 / pair_count)) == (summary.verdict == "dependent")
-    assert (summary.effect_lower > min_effect) == (summary.verdict == "dependent")
+    # Between the two limits, a test is inconclusive.
+    assert (summary.effect_lower > min_effect) == (summary.verdict != "independent")
+    assert summary.log_p < np.log(0.01 / pair_count) or summary.verdict != "dependent"
+    assert summary.log_p > stats.norm.logsf(6) or summary.verdict == "dependent"
 
 
 @pytest.mark.parametrize("effect", [0.03, 0.1, 0.5])

@@ -12,7 +12,7 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.description import TestDescription
 from fedcausal.independence.earlier_verdicts import LAST_EARLIER_VERSION, summarize_earlier_tests
 from fedcausal.independence.engine import TestEngine
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import RECORD_DTYPE, Records, compute_errors
 from fedcausal.independence.segments import SEGMENT_FORMAT_VERSION, get_stored_bytes
 from fedcausal.independence.verdicts import VERDICT_NAMES, VerdictRule
 from fedcausal.protocol.errors import NotFoundError
@@ -135,10 +135,18 @@ class Inspector:
             for row, description in zip(rows, self.load_engine().describe_batch(batch), strict=True)
         }
 
-    def judge_records(self, records: Sequence[Records], thresholds: Thresholds) -> list[TestOutcomes]:
-        """Judge each array of records, such as those of a test without one site."""
+    def judge_records(
+        self, records: Sequence[Records], thresholds: Thresholds, error_count: float = 0.0
+    ) -> list[TestOutcomes]:
+        """Judge each array of records, such as those of a test without one site.
+
+        Each effect first shrinks by `error_count` standard errors.
+        """
         rule = self.create_verdict_rule(thresholds, self._read_batch)
-        judged = rule.judge_records(np.concatenate([np.zeros(0, RECORD_DTYPE), *records]))
+        joined = np.concatenate([np.zeros(0, RECORD_DTYPE), *records])
+        judged = rule.judge_records(
+            joined, -np.minimum(error_count * compute_errors(joined), joined["effect"])
+        )
         stops = np.cumsum([len(item) for item in records])
         return [
             judged.select_rows(slice(stop - len(item), stop))

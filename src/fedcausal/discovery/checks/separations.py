@@ -13,7 +13,7 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     A set cancels an edge by chance with about the probability of the share of the effect that it allows.
     """
     remote = evidence.remote_challenges.get(pair)
-    if remote and remote.chance < parameters.MAX_CANCELLATION:
+    if remote and remote.test.verdict == Verdict.INDEPENDENT and remote.chance < parameters.MAX_CANCELLATION:
         return remote.test
     if pair not in evidence.open_challenges:
         return None

@@ -186,7 +186,11 @@ class Evidence:
             if test.verdict == Verdict.DEPENDENT and not self.knowledge.is_required[pair]
         ]
         challenges = find_remote_challenges(self.tester, tests, self.neighbourhoods)
-        return {pair: item for pair, item in challenges.items() if not self._is_contradicted(item.test.key)}
+        return {
+            pair: item
+            for pair, item in challenges.items()
+            if item.chance < parameters.MAX_UNDISPUTED_CHANCE or not self._is_contradicted(item.test.key)
+        }
 
     def _is_contradicted(self, key: TestKey) -> bool:
         return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(

@@ -27,7 +27,8 @@ _MAX_CHANCE = 1.0
 class RemoteChallenge(NamedTuple):
     # Independent, or without a verdict because no site holds its set.
     test: Test
-    # About the probability that one of the sets up to this one would cancel a true edge as closely.
+    # About the probability that one of the sets up to this one would cancel a true edge as closely. Without
+    # a verdict, that is of the predicted effect.
     chance: float
 
 
@@ -45,7 +46,9 @@ def find_remote_challenges(
     for (test, _, set_count), result in zip(proposals, results, strict=True):
         chance = set_count * result.upper / abs(test.effect)
         if result.verdict == Verdict.UNTESTABLE or result.is_truncated:
-            challenges[test.key.pair] = RemoteChallenge(result, _MAX_CHANCE)
+            challenges[test.key.pair] = RemoteChallenge(
+                result, set_count * parameters.INDEPENDENT_Z * test.error / abs(test.effect)
+            )
         elif result.verdict == Verdict.INDEPENDENT and chance < _MAX_CHANCE:
             challenges[test.key.pair] = RemoteChallenge(result, chance)
     return challenges

@@ -167,15 +167,16 @@ def assess_tests(
         ]
         for other in (thresholds, *list_stricter_thresholds(thresholds))
     ]
-    omissions = inspector.judge_records([item.omission_records for item in descriptions], thresholds)
+    records = [item.omission_records for item in descriptions]
+    omissions, shrunk = (inspector.judge_records(records, thresholds, count) for count in (0, 1))
     entries = []
-    for description, outcomes, (own, *stricter) in zip(
-        descriptions, omissions, zip(*columns, strict=True), strict=True
+    for description, outcomes, shrunk_outcomes, (own, *stricter) in zip(
+        descriptions, omissions, shrunk, zip(*columns, strict=True), strict=True
     ):
         # A dependent test within this margin of the threshold can leave its edge unresolved.
         margins = np.maximum(NOTABLE_Z * outcomes.noise_error, outcomes.error)
         is_lost = outcomes.effect_lower <= thresholds.min_effect + margins
-        is_lost |= outcomes.verdict != Verdict.DEPENDENT
+        is_lost |= shrunk_outcomes.verdict != Verdict.DEPENDENT
         is_dependent, sites = own.verdict == "dependent", description.sites
         entries.append(
             EdgeStability(

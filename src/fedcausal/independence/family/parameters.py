@@ -100,6 +100,8 @@ MIN_CHALLENGE_Z = 5.0
 # times the share of the sampled graphs that lack the edge, or for a subset of the parents the second.
 MAX_REMAINING_SHARE = 0.15
 MAX_CANCELLATION = 0.06
+# A set with a smaller chance of a cancellation counts even if other separations and the order contradict it.
+MAX_UNDISPUTED_CHANCE = 0.001
 # Any share suffices if the bound given the parents is under this share of a notable effect.
 SMALL_SHARE = 0.8
 

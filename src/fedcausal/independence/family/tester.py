@@ -159,6 +159,9 @@ class Tester:
                     slope_ratio,
                     is_nonlinear,
                     is_site_specific=is_site_specific,
+                    is_learned_shape=regression is not None
+                    and summary.has_shapes(x)
+                    and 0 < x_position < summary.bases[x].main_count,
                 )
             )
         return tests

@@ -53,6 +53,8 @@ class Test(NamedTuple):
     is_truncated: bool = False
     # The test leaves out one site, whose dependence the other sites contradict.
     is_site_specific: bool = False
+    # A family test's effect is that of a learned shape of x, which no moment test has.
+    is_learned_shape: bool = False
 
     @property
     def net_z(self) -> float:
@@ -131,6 +133,8 @@ def judge_estimate(estimate: Estimate, notable_effect: float) -> Verdict:
 def choose_test(older: Test, newer: Test) -> Test:
     """`newer` has the better model. It decides, unless it cannot see the effect that `older` shows."""
     if newer.verdict == Verdict.DEPENDENT or older.verdict == Verdict.UNTESTABLE:
+        return newer
+    if newer.is_learned_shape and older.key.regression is None and older.verdict == Verdict.INDEPENDENT:
         return newer
     # A family has no polynomials of its response.
     is_unmodelled = (
