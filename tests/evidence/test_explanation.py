@@ -137,7 +137,8 @@ def test_unresolved_edge_starts_with_its_doubtful_test(reason):
 def test_edge_near_the_threshold_is_unstable():
     search = run_small_search()
     tests = [edge.weakest_test for edge in search.graph.edges if edge.weakest_test.site_count > 1]
-    test = max(tests, key=lambda test: test.effect)
+    # Omitting a site narrows the interval of a test whose sites disagree.
+    test = max((test for test in tests if test.heterogeneity == 0), key=lambda test: test.effect)
     description = search.inspector.describe_test(test.key)
     candidates = [Thresholds(min_effect=share * test.effect_lower) for share in np.linspace(1, 0.01, 2000)]
     strict = next(

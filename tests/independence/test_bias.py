@@ -44,7 +44,7 @@ def sparse_study():
 
 
 def test_sparse_conditioner_beside_many_levels_keeps_an_effect_visible(sparse_study):
-    assert sparse_study.summarize_test("x", "y", "code", "sparse").verdict == "dependent"
+    assert sparse_study.summarize_planned_test("x", "y", "code", "sparse").verdict == "dependent"
 
 
 @pytest.mark.xfail(

@@ -25,7 +25,7 @@ PARAMETER_DIGESTS = {
     5: "ca87cc32af37e190",
     6: "979731412dcee69f",
     7: "3cdbd77d9def3788",
-    8: "unreleased",
+    8: "a7ea015db8376987",
 }
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.checks.coverage import COVERAGE_CHECKS
+from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.pair_checks import CHECKS, Finding
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.bounds import measure_set_margins
@@ -68,6 +69,12 @@ def decide_skeleton(
     margins, deviations = measure_set_margins(evidence, unresolved), np.sqrt(evidence.residual_variances)
     for (x, y), bound in bounds.items():
         bounds[x, y] = min(float((bound + margins[y, x]) / deviations[y, x]), 1.0)
+    # A challenge cannot overrule a dependence given the parents if it leaves the effect unbounded.
+    for pair in [pair for pair, bound in bounds.items() if bound == 1]:
+        if (first := evidence.tests[pair]).verdict == Verdict.DEPENDENT:
+            unresolved[pair] = [Finding(pair, UnresolvedReason.PARENTS, (tests[pair].key,))]
+            statuses[pair], tests[pair] = "unresolved", first
+            del bounds[pair]
     return Skeleton(
         evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved
     )
