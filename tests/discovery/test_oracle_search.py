@@ -68,7 +68,7 @@ def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="the observed correlations understate a path through a variable that no site has with one end",
+    reason="the check for unobserved separators is a heuristic bound",
 )
 @pytest.mark.parametrize("seed", [138, 147])
 def test_separator_that_no_site_holds_leaves_no_false_adjacency(seed):
