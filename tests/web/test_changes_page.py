@@ -2,11 +2,11 @@
 
 import re
 
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from testbed.coordinator_cluster import wait_until
 from tests.support.app_session import start_app
-from tests.support.commands import run_command
 
 
 def compare_graphs(app, old_id, new_id):
@@ -23,26 +23,23 @@ def compare_graphs(app, old_id, new_id):
     expect(app.page.locator("main")).to_contain_text("What differs in the inputs")
 
 
-def test_skipped_tests_are_a_difference_and_the_order_of_variables_is_none(tmp_path):
+def test_neither_the_kind_of_search_nor_the_order_of_variables_is_a_difference(tmp_path):
     with start_app(tmp_path, replica_count=1) as app:
         client, main = app.client, app.page.locator("main")
-        site_directory = app.cluster.directory / "sites" / "site_01"
         # Each site freezes and approves its snapshot after the cluster has started.
         wait_until(lambda: all(site.cohorts for site in client.list_sites()))
-        assert (
-            run_command("site", "approve", site_directory, "--exploratory-fraction", 0, "-y").exit_code == 0
-        )
-        skipping = client.run_search(search_id="skipping", kind="exploratory").document
+        exploratory = client.run_search(search_id="exploratory", kind="exploratory").document
         complete = client.run_search(search_id="complete").document
-        assert skipping.skipped_tests and not complete.skipped_tests
-        assert skipping.roster_version == complete.roster_version
+        assert replace(exploratory, settings=complete.settings) == complete
         names = list(complete.variables[:3])
         client.run_search(search_id="ascending", kind="stored_only", variables=names)
         client.run_search(search_id="descending", kind="stored_only", variables=names[::-1])
         app.sign_in()
 
-        compare_graphs(app, "skipping", "complete")
-        expect(main).to_contain_text(f"{len(skipping.skipped_tests)} before, 0 now")
+        compare_graphs(app, "exploratory", "complete")
+        expect(main).to_contain_text("The data, the roster and the settings are the same.")
+
+        compare_graphs(app, "complete", "ascending")
         expect(main).not_to_contain_text("are the same")
 
         compare_graphs(app, "ascending", "descending")

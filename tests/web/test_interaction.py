@@ -20,7 +20,7 @@ def app(running_app):
     running_app.page.unroute_all(behavior="ignoreErrors")
     running_app.page.reload()
     running_app.open_tab("searches")
-    expect(running_app.page.locator("form")).to_contain_text("It costs any patient")
+    expect(running_app.page.locator("form")).to_contain_text("It costs nothing")
     return running_app
 
 
@@ -105,7 +105,7 @@ def test_form_starts_from_the_official_settings_in_force(app):
         page.get_by_label("Kind").select_option("official")
         assert page.get_by_label("Alpha").input_value() == "0.001"
         expect(page.locator("form")).to_contain_text("It replaces the official graph.")
-        expect(page.locator("form")).to_contain_text("are for the current snapshot")
+        expect(page.locator("form")).to_contain_text("The lowest remaining lifetime rho is")
     finally:
         app.client.delete_schedule("nightly")
 
