@@ -23,14 +23,9 @@ REASON_TEMPLATES = {
     ),
     UnresolvedReason.DEPTH: "a separating set may need more than {max_depth} variables (max_depth)",
     UnresolvedReason.SUPPORT: "too many replicates find no dependence",
-    UnresolvedReason.IRREGULAR: "both depend on {variable} in a shape that no test can adjust for",
-    UnresolvedReason.INCOMPLETE: (
-        "the missing, clipped or suppressed values of {variable} could explain the dependence"
-    ),
     UnresolvedReason.INTERACTION: (
         "an interaction of {variable} with another cause could explain the dependence"
     ),
-    UnresolvedReason.SPARSE: "too few records have {variable}, which could explain the dependence",
     UnresolvedReason.LOST_SITES: (
         "no site holds the pair together with {variable} and its other possible causes"
     ),
