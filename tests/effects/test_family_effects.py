@@ -6,6 +6,7 @@ from functools import cache
 import numpy as np
 import pytest
 
+from benchmarks.effect_coverage import compare_scenario
 from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError
@@ -136,3 +137,12 @@ def test_event_gets_a_hazard_ratio_from_its_family():
     [effect] = study.read_effects("drug", "stroke", ["age"])
     assert effect.measure == "hazard_ratio" and effect.sites[0].event_count
     check_estimate(effect, math.log(0.75), max_error=0.04, max_margin=0.1)
+
+
+@pytest.mark.parametrize(("scenario", "seed"), [("rare_conditions", 201), ("skew", 2), ("slope_shift", 201)])
+def test_intervals_allow_for_record_weights_and_for_a_sites_own_step(scenario, seed):
+    """The studies have a strong removed regressor, a curved effect, and slopes that differ by site."""
+    rows = [row for row in compare_scenario(scenario, 60_000, seed, False) if row and row[0][0] == "family"]
+    for (*_, is_combined), estimate, lower, upper, expected in rows:
+        assert abs(estimate - expected) < (1 if is_combined else 2) * (upper - lower) / 2
+    assert len(rows) > 40

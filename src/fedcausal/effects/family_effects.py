@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from fedcausal.effects import equations, wording
 from fedcausal.effects.cohorts import Consortium, ReleasedCohort, describe_cohort, predict_scales
-from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums
+from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.fit_records import Contrast, Estimand
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, is_numeric, list_responses
@@ -44,6 +44,10 @@ _MAX_MISSING_SHARE = 0.02
 _MAX_MISFIT = 0.1
 # Allowances for bias, as shares of the estimate: for each unit of that share, and for a continuous variable.
 _MISFIT_BIAS_RATIO, _CONTINUOUS_BIAS_SHARE = 2.5, 0.01
+# The error of one Newton step, as a share of the squared change of a cohort's predictor.
+_OWN_CURVATURE_SHARE = 0.5
+# Allowances for the sites' record weights: see `_bound_weighting_bias`.
+_INDIRECT_BIAS_SHARE, _CURVED_BIAS_SHARE = 0.15, 0.25
 _PROBABILITIES = (np.arange(200) + 0.5) / 200
 _RIDGE = 1e-4
 _CACHED_FAMILY_COUNT = 16
@@ -178,6 +182,8 @@ class FamilyEstimator:
         misfit = float(np.median([projection.misfit for _, projection in pairs])) if pairs else math.inf
         if misfit > _MAX_MISFIT:
             return []
+        # Noise can give one cohort's marginal a false tail, and so a wrong unit.
+        pairs = [pair for pair in pairs if pair[1].misfit <= _MAX_MISFIT]
         dispersions = equations.estimate_dispersions(estimand, [item for item, _ in pairs])
         items, systems, removed_squares = [], [], []
         for (item, projection), dispersion in zip(pairs, dispersions, strict=True):
@@ -193,7 +199,7 @@ class FamilyEstimator:
             systems.append(system)
             removed_squares.append(removed_square)
         solution, removed_square = equations.solve_equations(systems), float(np.median(removed_squares))
-        bias_share = _MISFIT_BIAS_RATIO * misfit + _CONTINUOUS_BIAS_SHARE * (misfit > 0)
+        bias_share = _CONTINUOUS_BIAS_SHARE * (misfit > 0)
         if is_ratio(estimand.measure):
             if equations.measure_remaining_step(solution) ** 2 + removed_square > MAX_REMAINING_STEP**2:
                 return []
@@ -204,6 +210,12 @@ class FamilyEstimator:
         terms: list[Term] = [(feature,) for feature in exposure.features]
         terms += _list_covariate_terms(scope, location.family).values()
         estimates = equations.list_estimates(estimand, terms, items, solution, removed_square)
+        if is_ratio(estimand.measure):
+            estimates = _allow_for_own_steps(estimates, solution, exposure.size)
+        for index, ((_, projection), system, item) in enumerate(zip(pairs, systems, estimates, strict=True)):
+            biases = _bound_weighting_bias(scope, location.family, projection, system, mean_products)
+            biases += _MISFIT_BIAS_RATIO * max(misfit, projection.misfit) * np.abs(item.values)
+            estimates[index] = item._replace(biases=item.biases + biases)
         estimates = [item for item in estimates if item.is_usable.any()]
         if not estimates:
             return []
@@ -212,6 +224,40 @@ class FamilyEstimator:
         )
         means = (weights * [item.values for item in estimates]).sum(axis=0) / weights.sum(axis=0).clip(1e-300)
         return [item._replace(biases=item.biases + bias_share * np.abs(means)) for item in estimates]
+
+
+def _allow_for_own_steps(
+    estimates: Sequence[CohortEstimate], solution: Solution, size: float
+) -> list[CohortEstimate]:
+    """All cohorts start from the plan's coefficients, so one that differs has a larger Newton error."""
+    steps, products = solution.steps, solution.mean_products
+    squares = np.einsum("ci,ij,cj->c", steps.steps, products, steps.steps)
+    squares -= np.einsum("ij,cij->c", products, steps.covariances)
+    return [
+        item._replace(biases=np.maximum(item.biases, _OWN_CURVATURE_SHARE * size * square))
+        for item, square in zip(estimates, squares, strict=True)
+    ]
+
+
+def _bound_weighting_bias(
+    scope: Scope, family: Family, projection: _Projection, reduced: ScoreEquations, mean_products: Array
+) -> Array:
+    """Return each contrast's allowance for the weights that a site gives to records with extreme regressors.
+
+    They leave the family's own coefficients unbiased, but not what the removed terms add to the exposure's:
+    the path through other regressors, and the trend of the exposure's curve.
+    """
+    indices, curve = list(_list_main_terms(family, scope.question.exposure)), np.zeros(family.size)
+    curve[indices] = (np.zeros(family.size) + (family.coefficients or 0.0))[indices]
+    columns = projection.columns[:, 1 : 1 + len(projection.units)]
+    gram = columns.T @ mean_products @ columns
+    direct = np.linalg.lstsq(gram, columns.T @ mean_products @ curve)[0]
+    remainder = curve - columns @ direct
+    curvatures = np.sqrt(max(remainder @ mean_products @ remainder, 0.0) / gram.diagonal().clip(1e-12))
+    indirect = np.abs(reduced.start[1 : 1 + len(direct)] - direct)
+    return np.asarray(
+        np.abs(projection.units) * (_INDIRECT_BIAS_SHARE * indirect + _CURVED_BIAS_SHARE * curvatures)
+    )
 
 
 def _has_model(scope: Scope, response: Response, family: Family) -> bool:
