@@ -43,17 +43,30 @@ The kernel now weights records with a large fitted count down, by a factor that 
 
 ## Options and failures
 
-These figures are from development seeds, below 201.
+These figures are from development seeds. The guide's figures use other seeds.
 
 | Option | Result |
 |---|---|
 | Shrinking each entry of the coefficients and the information separately, as in the prototype | It oscillated with 44 terms. A hazard ratio of 0.75 had the interval 0.48 to 1.07, and 0.69 to 0.80 with a spike-and-slab prior and a level for each cohort |
 | Bayesian shrinking of the starting coefficients | At 10 small sites and a 1% outcome, the width fell from 17.8 to about 3 |
+| Moving every curve and product in each round | Their noise raised the floor's noise on the information fourfold. Moving only those with a z-score of 2 narrowed hazard and rate ratios by about 30% with 44 terms, and the small suite's intervals by 7%. A z-score of 3 gained nothing there |
+| Judging an empty cell by the step alone | The information of a rare level is mostly its prior, so 2 of 10 intervals missed. The cell's implied count is now compared with the noise too, and none of 20 missed |
 | Lower `term_weights` for the covariates | They raise the noise on the information, and the floor fixes the treatment's noise anyway |
 | Higher `term_weights` for the treatment, 1.7 and 3 | No gain |
 | Curves of degree 8 everywhere | A width of 1.56 instead of 1.38 at a 1% outcome, so only cohorts with much information get them |
 | Summing the floor's bound over a variable's main effects | 8 times the noise for 24 indicators. It now uses their joint range |
 | One or two rounds from coefficients of 0 | 1 and 4 of 12 intervals covered. A logistic fit needs about four |
+
+## Free effects from the search's families
+
+A second generator, `benchmarks.effect_coverage`, showed four errors that the first lacked. Each now has an allowance or an exclusion in `family_effects.py`.
+
+| Cause | Error |
+|---|---|
+| The sites' record weights attenuate the path through a removed regressor | 6% of the estimate |
+| They also move the trend of a curved effect | 12% |
+| A site whose coefficients are far from the plan's has a larger Newton error | 3 margins at that site |
+| Noise gave one site's marginal a false tail, and so a wrong unit | 33% at that site |
 
 ## Not built
 
@@ -61,4 +74,5 @@ These figures are from development seeds, below 201.
 - **A sandwich variance.** It needs a second matrix in each answer, at the cost of the information's precision. The dispersion and the variance between sites stand in for it.
 - **Ordinal and multinomial links.** Binary fits of each threshold or pair of levels estimate the same odds ratios without a new release, but each takes its own share of the allowance.
 - **Fits of outcomes that the count gate suppresses in the marginals.** At 0.1%, nearly all small studies are refused. Selecting sites by their events could bias the result, so this needs a gate of its own.
-- **Starting from the search's family of the outcome.** In one study of the prototype, it gave a width of 1.28 instead of 1.49.
+- **Starting from the search's family of the outcome.** With 6 strong covariates, the search's own family gave a hazard ratio 2 to 8 times narrower than a fit at a quarter of the allowance, partly because it starts near the solution.
+  The fit's queries would then depend on the plan's sources, so `verify` and the rules for withheld sites would have to cover them.

@@ -2,7 +2,8 @@
 
 A regression, found by the existing tests when the answers changed to version 4. The intervals still cover.
 
-**Symptom.** The interval of a pair with a nearly empty cell, of an ordinal score with a suppressed tail, of an exposure with 25 levels, or given a confounder with suppressed levels exceeds the width that its test allows.
+**Symptom.** The interval of a pair with a nearly empty cell, of an ordinal score with a suppressed tail, or of an exposure with 25 levels exceeds the width that its test allows, as does the error of a slope within a subgroup's narrow range of age.
+The difference in such a score is often left out, with a correlation in its place.
 At 24 sites of 50,000 records, the adjusted effect of a drug of 3% on an event of 1% is refused; the moments used to give it.
 
 **Cause.** All of an export's answers share one noise floor, so the noise on a cell of the moments rose from about 12 records to 18 to 21, and the count gate suppresses more levels.

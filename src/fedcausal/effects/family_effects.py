@@ -212,10 +212,10 @@ class FamilyEstimator:
         estimates = equations.list_estimates(estimand, terms, items, solution, removed_square)
         if is_ratio(estimand.measure):
             estimates = _allow_for_own_steps(estimates, solution, exposure.size)
-        for index, ((_, projection), system, item) in enumerate(zip(pairs, systems, estimates, strict=True)):
-            biases = _bound_weighting_bias(scope, location.family, projection, system, mean_products)
-            biases += _MISFIT_BIAS_RATIO * max(misfit, projection.misfit) * np.abs(item.values)
-            estimates[index] = item._replace(biases=item.biases + biases)
+        for index, ((_, projection), estimate) in enumerate(zip(pairs, estimates, strict=True)):
+            biases = _bound_weighting_bias(scope, location.family, projection, systems[index], mean_products)
+            biases += _MISFIT_BIAS_RATIO * max(misfit, projection.misfit) * np.abs(estimate.values)
+            estimates[index] = estimate._replace(biases=estimate.biases + biases)
         estimates = [item for item in estimates if item.is_usable.any()]
         if not estimates:
             return []
