@@ -301,6 +301,22 @@ def test_edge_that_a_substudy_could_separate_is_not_adjacent(seed):
     assert get_status(graph, *"xy") != "adjacent"
 
 
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_path_that_a_substudy_underestimates_leaves_no_adjacent_edge(seed):
+    """The substudy's sample has 59% of the path through z, which is about two standard errors less."""
+
+    def generate_columns(rng, row_count, site_index):
+        if site_index:
+            z = rng.normal(size=row_count)
+            return {name: add_noise(rng, 0.15 * z) for name in "xy"}
+        z, first, second = np.linalg.qr(rng.normal(size=(row_count, 3)))[0].T * np.sqrt(row_count)
+        return {"x": 0.12 * z + first, "y": 0.11 * z + second, "z": z}
+
+    graph = search_case(Case(generate_columns, ""), (3_000, 1_500_000), seed).graph
+
+    assert get_status(graph, *"xy") != "adjacent"
+
+
 def test_iod_adds_no_mark_that_replicates_lack():
     def generate_columns(rng, row_count, site_index):
         columns, values = {}, np.zeros(row_count)

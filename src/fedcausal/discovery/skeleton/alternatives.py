@@ -25,6 +25,8 @@ _TOGGLE_COST = 0.1
 _MIN_COPY_CORRELATION = 0.6
 # The pooled matrix mispredicts the paths through a variable with this `unadjusted_shares`.
 _MIN_UNADJUSTED_SHARE = 0.3
+# A path is imprecise if its error is this many times that of the pair's test.
+_MIN_PATH_ERROR_RATIO = 2.0
 
 
 class Neighbourhoods(NamedTuple):
@@ -47,7 +49,8 @@ def list_alternative_sets(
     )
     # A derived variable is only as close to a third variable as its inputs are.
     is_similar[list(summary.inputs)] = False
-    is_added = (is_linked[x] & is_linked[y] | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
+    is_joined = is_linked[x] & is_linked[y] | _find_imprecise_paths(summary, test, is_linked)
+    is_added = (is_joined | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
     is_added[[item for item in summary.list_block_rivals(y) if not is_excluded[item, x]]] = True
     optional = [item for item in np.flatnonzero(is_added).tolist() if item not in given | {x, y}]
     optional += [item for item in sorted(given) if not (is_ancestor[item, x] or is_ancestor[item, y])]
@@ -143,7 +146,7 @@ def _search_subsets(
     covariances = compute_covariances(
         matrix, [*summary.list_rows(toggles), *rows], summary.list_rows(sorted(kept))
     )
-    margin, costs = min(parameters.INDEPENDENT_Z * test.error / max(abs(test.effect), 1e-9), 0.7), {}
+    path_variances, costs = _estimate_path_variances(summary, rows), {}
     blocks = {
         kept | included: block
         for included, block in _enumerate_subsets(covariances, toggles, sizes[toggles].tolist())
@@ -153,9 +156,32 @@ def _search_subsets(
         shift = (block[0, 1] - base[0, 1]) / (effect * np.sqrt(base[0, 0] * base[1, 1]))
         # Selectively missing values can shrink a variable's correlations, and so its predicted path.
         understated = summary.unadjusted_shares[list(item - given)].max(initial=0) * (shift > -1)
+        error = np.sqrt(test.error**2 + path_variances[sorted(item - given)].sum())
+        margin = min(parameters.INDEPENDENT_Z * error / abs(effect), 0.7)
         if abs(1 + shift) < (parameters.SHIFT_TOLERANCE + understated) * max(-shift, 0) + margin:
             costs[item] = abs(1 + shift) + _TOGGLE_COST * min(len(item ^ given), 3)
     return sorted(costs, key=costs.__getitem__)
+
+
+def _find_imprecise_paths(summary: Summary, test: Test, is_linked: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which neighbours of one end have too few records to confirm or exclude a link to the other."""
+    (x, y, _, _), (starts, matrix, errors) = test.key, summary.correlations
+    rows = starts[[x, y]].tolist()
+    block = np.ix_(rows, starts[:-1])
+    is_suspected = (np.abs(matrix[block]) > parameters.PRECISION_Z * errors[block]).all(axis=0)
+    is_imprecise = _estimate_path_variances(summary, rows) > (_MIN_PATH_ERROR_RATIO * test.error) ** 2
+    return np.asarray(is_suspected & is_imprecise & (is_linked[x] | is_linked[y]))
+
+
+def _estimate_path_variances(summary: Summary, rows: Sequence[int]) -> Floats:
+    """Return, by variable, the error variance of the product of its correlations with the two `rows`.
+
+    It exceeds that of the pair's own test if only a small site has the variable.
+    """
+    starts, matrix, errors = summary.correlations
+    # An unobserved pair has an infinite error.
+    products = np.minimum(errors[np.ix_(rows, starts[:-1])], 1) * matrix[np.ix_(rows[::-1], starts[:-1])]
+    return np.asarray((products**2).sum(axis=0))
 
 
 def _is_determined(summary: Summary, variable: int, given: frozenset[int]) -> bool:
