@@ -10,7 +10,7 @@ import pytest
 from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.simulation.local_cluster import create_local_cluster
-from fedcausal.simulation.local_study import open_study
+from fedcausal.simulation.local_study import derive_site_secret, open_study
 from testbed.coordinator_cluster import wait_until
 from tests.support.calendar import set_date, simulate_calendar
 from tests.support.commands import run_command
@@ -97,3 +97,33 @@ def test_graph_of_a_site_with_another_noise_plan_is_reproduced(tmp_path):
     assert read_graph(tmp_path / "pooled") == read_graph(tmp_path / "published")
     (tmp_path / "published" / "evidence.zip").unlink()
     assert "approval" in run_command("reference", tmp_path / "study", *options).stderr
+
+
+def test_graph_of_sites_with_the_default_approval_is_reproduced_without_its_bundle(tmp_path):
+    """An approval in May gives six yearly periods, so the first candidate for the price is wrong."""
+    study = open_study(create_study(tmp_path / "study", "demo", 0, 2, 6, 20_000))
+    with (
+        simulate_calendar(tmp_path / "date", date(2027, 5, 3)),
+        create_local_cluster(study, 1, tmp_path / "cluster", 1, thread_count=1) as cluster,
+    ):
+        for name, path in study.site_paths.items():
+            directory, secret_path = tmp_path / "cluster" / "sites" / name, tmp_path / "secret"
+            secret_path.write_text(derive_site_secret(1, name).hex())
+            invitation = tmp_path / "cluster" / "credentials" / f"{name}.json"
+            checkpoint, dictionary = tmp_path / f"{name}.checkpoint", tmp_path / "study" / "variables.csv"
+            for arguments in (
+                ("enrol", directory, invitation, "--secret", secret_path, "--checkpoint", checkpoint),
+                ("snapshot", directory, path, "--one-row-per-patient", "--dictionary", dictionary),
+                ("approve", directory, "--yes"),
+            ):
+                result = run_command("site", *arguments)
+                assert result.exit_code == 0, result.stderr
+        with cluster, Client(cluster.read_credential(), retry_timeout=300) as client:
+            wait_until(lambda: all(site.cohorts for site in client.list_sites()), timeout=300)
+            search_id = client.wait_for_search(client.submit_search().search_id, timeout=600).search_id
+            client.download_results(search_id, tmp_path / "published")
+    assert all(site.waiting.sealed_on for site in LocalGraph(tmp_path / "published").document.site_records)
+    (tmp_path / "published" / "evidence.zip").unlink()
+    options = "-o", tmp_path / "pooled", "--seed", 1, "--roster-from", tmp_path / "published"
+    assert run_command("reference", tmp_path / "study", *options).exit_code == 0
+    assert read_graph(tmp_path / "pooled") == read_graph(tmp_path / "published")

@@ -127,7 +127,7 @@ def reference_command(
     from fedcausal.protocol.progress import SearchProgress
     from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-    from fedcausal.simulation.roster_reference import open_exports, run_roster_reference
+    from fedcausal.simulation.roster_reference import open_exports, rebuild_sites, run_roster_reference
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary)
@@ -151,10 +151,13 @@ def reference_command(
             display.show_progress(SearchProgress("answers"))
             result = run_roster_reference(roster, base, exports, seed, settings, report_progress, threads)
         else:
-            tables = open_tables(study, base.sites if base else None)
-            sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
             display.show_progress(SearchProgress("answers"))
-            if base and seed is not None and base.roster_version != sites.build_roster()[0].version:
+            if base and seed is not None:
+                sites = rebuild_sites(study, base, seed, threads)
+            else:
+                tables = open_tables(study, base.sites if base else None)
+                sites = PooledSites(study.dictionary, tables, seed, thread_count=threads)
+            if sites is None:
                 raise InputError(
                     f"{roster_from} has another roster version, so the reference cannot equal it. Either the "
                     "records, dictionary, approved variables, seed or release differ, or the graph needs its "

@@ -16,19 +16,22 @@ from fedcausal.ingest.sources.files import is_ignored
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import CohortTable, ConcatenatedTable
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays, decode_arrays
+from fedcausal.protocol.epochs import EPOCHS_PER_YEAR
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.plans import RoundContent, collect_cohorts, extend_plan, iterate_derivations
 from fedcausal.protocol.queries import CountQuery, Query
-from fedcausal.protocol.roster import PlanRound, Roster, RosterCohort
+from fedcausal.protocol.roster import NoisePlan, PlanRound, Roster, RosterCohort
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
-from fedcausal.simulation.reference import ReferenceResult, open_tables
+from fedcausal.simulation.reference import ONE_OFF_NOISE_PLAN, PooledSites, ReferenceResult, open_tables
+from fedcausal.site.lifecycle.exports import quote_first_export
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 
@@ -51,6 +54,38 @@ def open_exports(study: LocalStudy, roster: Roster, directory: Path | None) -> d
 
 def _list_entries(directory: Path) -> list[Path]:
     return [path for path in sorted(directory.iterdir()) if not is_ignored(path.name, path.is_dir())]
+
+
+def rebuild_sites(
+    study: LocalStudy, published: GraphDocument, seed: int, thread_count: int | None
+) -> PooledSites | None:
+    """Return the sites that give the roster version of `published`, which states no noise plans.
+
+    Each has the approval of `fedcausal run` or the default one. Return None if those give another version.
+    """
+    tables = open_tables(study, published.sites)
+    record_counts = {site.name: site.noisy_record_count for site in published.site_records}
+    for noise_plans in _list_default_noise_plans(published):
+        sites = PooledSites(study.dictionary, tables, seed, noise_plans, thread_count)
+        # The counts reject other noise plans without a pass over the records.
+        counts = {site.name: site.cohorts[0].noisy_record_count for site in sites.list_sites()[0]}
+        if counts == record_counts and sites.build_roster()[0].version == published.roster_version:
+            return sites
+    return None
+
+
+def _list_default_noise_plans(published: GraphDocument) -> list[dict[str, NoisePlan]]:
+    """Return each site's plan for each quarter of the approvals, on which the number of periods depends."""
+    candidates: list[dict[str, NoisePlan]] = []
+    for epoch in range(EPOCHS_PER_YEAR):
+        noise_plans = dict.fromkeys(published.sites, ONE_OFF_NOISE_PLAN)
+        for site in published.site_records:
+            if site.waiting.sealed_on:
+                price = quote_first_export(BudgetOptions(), site.noisy_record_count, epoch)
+                noise_plans[site.name] = NoisePlan(price.rho, floor_share=price.floor_share)
+        if noise_plans not in candidates:
+            candidates.append(noise_plans)
+    return candidates
 
 
 def run_roster_reference(

@@ -68,6 +68,17 @@ def _is_outdated(export: Export, approval: Approval | None, command: AdvanceDate
     )
 
 
+def quote_first_export(options: BudgetOptions, record_count: int, epoch: int) -> Price:
+    """Return the price of the export of a site that has spent nothing, and is approved in `epoch`."""
+    committed_rhos = sum_committed_rhos([Charge(0, "size", "", "size", _get_size_price(options))], ())
+    table = build_price_table(options, committed_rhos, record_count, epoch)
+    return table.get_export_price(table.export_rho)
+
+
+def _get_size_price(options: BudgetOptions) -> Price:
+    return Price(_SIZE_FLOOR_SHARE / (2 * options.min_record_count**2), 0.0)
+
+
 def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
     export = config.export
     if export and export.reservation not in list_released_reservations(command.charges):
@@ -80,7 +91,7 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
         snapshot = config.newest_snapshot
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
             return config
-        price = Price(_SIZE_FLOOR_SHARE / (2 * options.min_record_count**2), 0.0)
+        price = _get_size_price(options)
         index = _choose_snapshot_index(config, command)
         noise_key = command.keys.derive_noise_key("size", query_id := f"size {index}")
         config = replace(
