@@ -68,6 +68,13 @@ def test_cells_within_the_noise_do_not_bias_the_combined_odds_ratio(given):
         )
 
 
+@pytest.mark.xfail(strict=True, raises=EffectRefusedError, reason="a level needs about 400 records at a site")
+def test_outcome_with_250_records_at_each_site_has_an_unadjusted_effect():
+    study = create_study(4, 50_000, 0.05, lambda drug: np.full(len(drug), 0.005))
+    for index in PAIR_INDICES:
+        assert study.estimate_effects(f"drug{index}", f"event{index}", [])[-1].combined
+
+
 @NOISE_XFAIL
 def test_cells_within_the_noise_give_narrow_intervals_over_many_sites():
     assert np.median([item.combined.lower / item.combined.upper for item in estimate_rare_effects()[0]]) > 0.4
