@@ -64,7 +64,7 @@ def rebuild_sites(
     Each has the approval of `fedcausal run` or the default one. Return None if those give another version.
     """
     tables = open_tables(study, published.sites)
-    record_counts = {site.name: site.noisy_record_count for site in published.site_records}
+    record_counts = {site.name: site.noisy_record_count for site in published.site_records or ()}
     for noise_plans in _list_default_noise_plans(published):
         sites = PooledSites(study.dictionary, tables, seed, noise_plans, thread_count)
         # The counts reject other noise plans without a pass over the records.
@@ -79,7 +79,7 @@ def _list_default_noise_plans(published: GraphDocument) -> list[dict[str, NoiseP
     candidates: list[dict[str, NoisePlan]] = []
     for epoch in range(EPOCHS_PER_YEAR):
         noise_plans = dict.fromkeys(published.sites, ONE_OFF_NOISE_PLAN)
-        for site in published.site_records:
+        for site in published.site_records or ():
             if site.waiting.sealed_on:
                 price = quote_first_export(BudgetOptions(), site.noisy_record_count, epoch)
                 noise_plans[site.name] = NoisePlan(price.rho, floor_share=price.floor_share)

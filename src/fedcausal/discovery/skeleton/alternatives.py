@@ -167,20 +167,19 @@ def _find_imprecise_paths(summary: Summary, test: Test, is_linked: NDArray[np.bo
     """Return which neighbours of one end have too few records to confirm or exclude a link to the other."""
     (x, y, _, _), (starts, matrix, errors) = test.key, summary.correlations
     rows = starts[[x, y]].tolist()
-    block = np.ix_(rows, starts[:-1])
-    is_suspected = (np.abs(matrix[block]) > parameters.PRECISION_Z * errors[block]).all(axis=0)
+    is_suspected = (np.abs(matrix[rows]) > parameters.PRECISION_Z * errors[rows]).all(axis=0)[starts[:-1]]
     is_imprecise = _estimate_path_variances(summary, rows) > (_MIN_PATH_ERROR_RATIO * test.error) ** 2
     return np.asarray(is_suspected & is_imprecise & (is_linked[x] | is_linked[y]))
 
 
-def _estimate_path_variances(summary: Summary, rows: Sequence[int]) -> Floats:
+def _estimate_path_variances(summary: Summary, rows: list[int]) -> Floats:
     """Return, by variable, the error variance of the product of its correlations with the two `rows`.
 
     It exceeds that of the pair's own test if only a small site has the variable.
     """
     starts, matrix, errors = summary.correlations
     # An unobserved pair has an infinite error.
-    products = np.minimum(errors[np.ix_(rows, starts[:-1])], 1) * matrix[np.ix_(rows[::-1], starts[:-1])]
+    products = np.minimum(errors[rows][:, starts[:-1]], 1) * matrix[rows[::-1]][:, starts[:-1]]
     return np.asarray((products**2).sum(axis=0))
 
 
