@@ -39,7 +39,8 @@ Each cell has the count for release 0.7.0, and then for this method.
 | The other small cases | 258 | 0, 0 | 11, 10 | 0, 0 | 179, 189 |
 | All | 450 | 27, 0 | 24, 13 | 17, 1 | 3,119, 1,070 |
 
-The remaining separations are of an exclusive or, of a pure product, and of an effect of sex that the sex term of eGFR cancels.
+The remaining separations are of an exclusive or, of an effect of sex that the sex term of eGFR cancels, and of a product's factor given a noisy copy of the product.
+The last was fixed after this measurement: a member of the set now explains two correlated squares only if its own square correlates more. That removed the separation in 5 of 9 draws.
 
 On five tuning seeds of the clinical development generator (120 variables, 12 sites, 3 million records), the first of these changes moved the share of clear edges that are `adjacent`
 from 80.5% to 80.2%, and those that are `separated` from 0.58% to 0.75%. False `adjacent` edges stayed at 0.2 a study. [Accuracy](../docs/accuracy.md) has the figures of the release.
@@ -67,4 +68,5 @@ A family has at most 64 terms. That limit first dropped the products without not
 - No product of two non-parents is screened, so an exclusive or is `separated`.
 - Three-way interactions give one or two false edges in a discrete network of 30 variables with random tables.
 - The thresholds in `hubs.py` are tuned on the generators of `tests/accuracy/`. The mechanisms were not ablated one at a time on the clinical generator.
-- In a study of 25,000 records, a weak separation has a wide bound, so a pair that 0.7.0 separated can be `unresolved`. [Known issues](../docs/known-issues.md) lists those cases.
+- Two effects of a step, a ceiling, 30 irregular levels or a strong product stay `unresolved` at 170,000 records, although 0.7.0 separated them. A family with many curves or products has
+  a standard error of up to 0.05 there, and a lack of fit from 0.05. The tables of 0.7.0 had bins, which fit a step.
