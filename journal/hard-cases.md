@@ -42,6 +42,10 @@ Each cell has the count for release 0.7.0, and then for this method.
 The remaining separations are of an exclusive or, of an effect of sex that the sex term of eGFR cancels, and of a product's factor given a noisy copy of the product.
 The last was fixed after this measurement: a member of the set now explains two correlated squares only if its own square correlates more. That removed the separation in 5 of 9 draws.
 
+Further draws showed two rarer errors. One input of a weighted mean was `separated` from their effect in 4 of 70 draws. An input's separation given a derived variable now has to be precise
+while the inputs may replace that variable and a tenth of the sampled graphs have the edge, which left none in 140 draws. On the clinical tuning seeds, this raised the unresolved pairs without an edge from 13.2% to 13.4% of the true edges,
+and lowered the separated clear edges from 0.23% to 0.17%. The other error, a wrong arrowhead at a treatment with an interaction, is open: marks read moment tests, which omit the product.
+
 On five tuning seeds of the clinical development generator (120 variables, 12 sites, 3 million records), the first of these changes moved the share of clear edges that are `adjacent`
 from 80.5% to 80.2%, and those that are `separated` from 0.58% to 0.75%. False `adjacent` edges stayed at 0.2 a study. [Accuracy](../docs/accuracy.md) has the figures of the release.
 

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from testbed.accuracy_harness import Case, find_errors, search_case
+from tests.accuracy.test_known_errors import mark_open
 
 ROW_COUNTS = (400_000,) * 4
 EDGES = (
@@ -77,8 +78,11 @@ def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
     assert "missed" not in find_case_errors(42108, male_slope=0.3)
 
 
-def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect():
-    assert "wrong_marks" not in find_case_errors(42101, (40_000,) * 4, treatment_slope=-0.125)
+@pytest.mark.parametrize(
+    "seed", [42101, pytest.param(335, marks=mark_open("marks read moment tests, which omit the product"))]
+)
+def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect(seed):
+    assert "wrong_marks" not in find_case_errors(seed, (40_000,) * 4, treatment_slope=-0.125)
 
 
 @pytest.mark.parametrize("seed", [45006, 45012])

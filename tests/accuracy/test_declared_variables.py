@@ -175,7 +175,7 @@ def test_derived_variable_is_separated_from_the_cause_of_its_inputs(log_odds_rat
     assert get_status(graph, "both", "cause") == "separated"
 
 
-@pytest.mark.parametrize("seed", [77, 70])
+@pytest.mark.parametrize("seed", [77, 70, 323, 354])
 def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proportional_to_its_weights(seed):
     def generate_columns(rng, row_count, site_index):
         first, second, other, error = rng.normal(size=(4, row_count))
@@ -185,7 +185,10 @@ def test_weighted_mean_does_not_replace_inputs_whose_effects_are_nearly_proporti
 
     case = Case(generate_columns, "", derivations=(Derivation("d", ("a", "b")),))
 
-    assert get_status(search_case(case, (10_000,) * 3, seed).graph, "d", "y") != "adjacent"
+    graph = search_case(case, (10_000,) * 3, seed).graph
+
+    assert get_status(graph, "d", "y") != "adjacent"
+    assert {get_status(graph, name, "y") for name in "ab"} <= {"adjacent", "unresolved"}
 
 
 def create_count_case(slopes, declaration):

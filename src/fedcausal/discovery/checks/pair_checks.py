@@ -137,6 +137,20 @@ def check_block_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     yield Finding((main_input, y), UnresolvedReason.SUBSTITUTE, (key, *keys), derived)
             if is_excused and (keys := [item.key for item in challenges if derived in item.key.given]):
                 yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), main_input)
+            if test.verdict == Verdict.DEPENDENT and not evidence.summary.is_binary(derived):
+                yield from _check_inputs(evidence, derived, y)
+
+
+def _check_inputs(evidence: Evidence, derived: int, y: int) -> Iterator[Finding[TestKey]]:
+    """While its inputs may replace `derived`, only a precise test given `derived` separates one of them."""
+    challenges = evidence.open_challenges.get((derived, y), ())
+    keys = [item.key for item in challenges if evidence.summary.is_fixed(derived, item.key.given)]
+    for item in sorted(evidence.summary.inputs[derived]) if keys else ():
+        test = evidence.tests[item, y]
+        is_separated = test.verdict == Verdict.INDEPENDENT and derived in test.key.given
+        is_plausible = evidence.orders.edge_shares[item, y] >= parameters.MIN_LINK_SHARE
+        if is_separated and is_plausible and not evidence.is_input_excluded(derived, item, y):
+            yield Finding((item, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), derived)
 
 
 def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
