@@ -7,6 +7,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.queries.features import NO_MASK
+
 Json = dict[str, Any]
 # x, y, given, restriction, method, regression
 CanonicalKey = tuple[str, str, tuple[str, ...], tuple[str, ...], str, int | None]
@@ -37,3 +39,16 @@ def decode_arrays(body: bytes) -> dict[str, NDArray[Any]]:
     """Decode the body of a site's answer."""
     _, arrays = msgspec.msgpack.decode(body)
     return {name: np.frombuffer(data, dtype).reshape(shape) for name, (dtype, shape, data) in arrays.items()}
+
+
+def unpack_gram(arrays: dict[str, NDArray[Any]]) -> tuple[NDArray[np.float64], list[slice]]:
+    """Return a moment answer's lower triangle, and the rows of each variable's features.
+
+    The triangle has the intercept, then each variable's features and any mask.
+    """
+    counts = arrays["feature_counts"].astype(int)
+    sizes = counts + (arrays["mask_kinds"] != NO_MASK) * (counts > 0)
+    gram = np.zeros((1 + sizes.sum(),) * 2)
+    gram[np.tril_indices(len(gram))] = arrays["gram"]
+    starts = 1 + sizes.cumsum() - sizes
+    return gram, [slice(start, start + count) for start, count in zip(starts, counts, strict=True)]

@@ -175,9 +175,9 @@ def _check_release(release: Release, charge: messages.Charge, confirmation_time:
     if hashlib.sha256(release.salt + _hash_content(release.body).encode()).digest() != charge.commitment:
         yield f"{release} in {release.exchange} is not the answer that was charged"
     arrays = decode_arrays(release.body)
-    is_count = release.query["type"] == "count" or "counts" in arrays
-    # Gaussian noise of deviation s on counts of sensitivity 1 costs 1 / (2 * s**2).
-    if is_count and 2 * arrays["noise_deviation"][0] ** 2 * charge.rho < 1:
+    has_count = release.query["type"] in ("count", "moment") or "counts" in arrays
+    # Gaussian noise of deviation s on a count, which has sensitivity 1, costs 1 / (2 * s**2).
+    if has_count and 2 * arrays["noise_deviation"][0] ** 2 * charge.rho < 1:
         yield f"{release} has less noise than its charge of rho {charge.rho} pays for"
 
 

@@ -12,12 +12,11 @@ from numpy.typing import NDArray
 from checker.exports import Columns, Exports
 from checker.observations import Observations, Release
 from checker.study import CANARY_IDENTIFIER_PREFIX, CANARY_VALUES
-from checker.wire import decode_arrays
+from checker.wire import decode_arrays, unpack_gram
 from fedcausal.api import site_messages as messages
 from fedcausal.protocol.family_queries import FamilyQuery, Missing
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition, SearchReceipt, WitnessReport
 from fedcausal.queries.family.answer import decode_family_answer
-from fedcausal.queries.features import NO_MASK
 from fedcausal.transport.statements import decode_statement
 
 MIN_RECORD_COUNT = 10
@@ -84,7 +83,7 @@ def check_repeated_answers(observations: Observations, exports: Exports) -> Iter
     noise_owners: dict[bytes, Release] = {}
     for release in first_releases.values():
         arrays = decode_arrays(release.body)
-        if release.query["type"] == "count" and arrays["noise_deviation"][0] < MIN_RECORD_COUNT:
+        if release.query["type"] in ("count", "moment") and arrays["noise_deviation"][0] < MIN_RECORD_COUNT:
             yield f"{release} has a noise deviation of {arrays['noise_deviation'][0]}"
         if release.query["type"] != "marginal":
             continue
@@ -175,14 +174,7 @@ def _list_small_families(exports: Exports, release: Release, arrays: Arrays) -> 
 
 
 def _list_small_pairs(exports: Exports, release: Release, names: list[str], arrays: Arrays) -> Iterator[str]:
-    """The matrix is a packed lower triangle: the intercept, then each variable's features and any mask."""
-    counts = arrays["feature_counts"].astype(int)
-    sizes = counts + (arrays["mask_kinds"] != NO_MASK) * (counts > 0)
-    gram = np.zeros((1 + sizes.sum(),) * 2)
-    gram[np.tril_indices(len(gram))] = arrays["gram"]
-    features = [
-        slice(start, start + count) for start, count in zip(1 + sizes.cumsum() - sizes, counts, strict=True)
-    ]
+    gram, features = unpack_gram(arrays)
     for (x, columns), (y, rows) in combinations(zip(names, features, strict=True), 2):
         if (
             exports.count_complete_records(release.cohort_id, x, y) < MIN_RECORD_COUNT

@@ -148,9 +148,13 @@ def _check_snapshots(
     small_ids = {
         key for key, paths in exports.paths.items() if exports.count_records(*paths) < MIN_RECORD_COUNT
     }
-    # Only a graph that says so may use a site's previous export.
+    # Only a graph that says so may use a site's previous export, and only in the first 14 days of a quarter.
+    # A run starts later in its quarter.
+    has_other_dates = any(fault.kind == "clock_jump" for fault in observations.history.faults)
     refreshed_names = {
-        item["name"] for item in graph.get("site_records", ()) if item["waiting"].get("has_waiting_refresh")
+        item["name"]
+        for item in graph.get("site_records", ())
+        if has_other_dates and item["waiting"].get("has_waiting_refresh")
     }
     for site in observations.rosters.get(graph["roster_version"], {}).get("sites", ()):
         snapshots = [

@@ -241,6 +241,19 @@ def leave_out_added_cohort(editor):
     editor.append_search()
 
 
+@register_violation("P2", "not its current snapshot")
+def use_previous_export_late_in_the_quarter(editor):
+    statement = editor.graph["site_records"][0]
+    site, statement["waiting"]["has_waiting_refresh"] = statement["name"], True
+    *_, offer = (offer for item, offer in editor.observations.offers if item.actor == site)
+    cohort_id = editor.create_cohort(site, editor.directory.get_export_path(site))
+    offer = replace(
+        offer, cohorts=(replace(offer.cohorts[0], cohort_id=cohort_id),), previous_export=offer.exports[0]
+    )
+    editor.append_exchange(site, "PUT", messages.OFFER_PATH, messages.encode_message(offer), 204)
+    editor.append_search()
+
+
 @register_violation("P2", "but its roster decided")
 def mix_in_test_of_another_roster(editor):
     next(edge for edge in editor.graph["edges"] if "weakest_test" in edge)["weakest_test"]["site_count"] += 1
@@ -347,6 +360,36 @@ def exceed_budget(editor):
 @register_violation("P4", "times for the round families")
 def pay_for_a_second_plan(editor):
     editor.append_entry(query_id="new", purpose="families", rho=1e-6)
+
+
+@register_violation("P4", "paid for fit outside")
+def pay_for_a_fit_that_nobody_asked_for(editor):
+    editor.append_entry(query_id="new", purpose="fit", rho=1e-6)
+
+
+@register_violation("P4", "the count that selects its calendar")
+def label_a_round_as_the_size_count(editor):
+    editor.append_entry(query_id="new", purpose="size", rho=0.01)
+
+
+@register_violation("P4", "above the price of 0.125")
+def exceed_documented_price(editor):
+    editor.append_entry(cohort_id="planted", query_id="new", purpose="families", rho=0.13)
+
+
+@register_violation("P4", "noise floors in epoch")
+def exceed_floor_of_epoch(editor):
+    editor.append_entry(query_id="new", purpose="families", rho=1e-6, floor_share=1.0)
+
+
+@register_violation("P4", "noise floors in its lifetime")
+def exceed_floors_of_lifetime(editor):
+    editor.append_entry(query_id="new", purpose="families", rho=1e-6, floor_share=5.0)
+
+
+@register_violation("P4", "less noise than its charge")
+def release_moments_with_little_noise(editor):
+    editor.append_release(editor.get_release("moment"), noise_deviation=np.array([1.0]))
 
 
 @register_violation("P4", "forks or breaks")
