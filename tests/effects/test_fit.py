@@ -18,7 +18,7 @@ from benchmarks.fitted_effects.studies import (
 )
 from fedcausal.effects import equations
 from fedcausal.effects.fit import advance_fit, read_answers, run_fit, start_fit
-from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
+from fedcausal.effects.fit_records import Fit, FitBudget, decode_fit, encode_fit
 from fedcausal.effects.planning import TARGET_WIDTH_RATIO, plan_fits, prepare_fits
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.queries.family.answer import decode_family_answer
@@ -69,6 +69,14 @@ def test_rounds_cost_exactly_the_price_and_repeat_exactly():
     assert run_fit(fit.plan, get_study(CASE)[0].source) == fit == decode_fit(encode_fit(fit))
 
 
+@pytest.mark.parametrize("round_index", [0, 1, -1])
+def test_fit_whose_sites_all_refresh_does_not_blame_the_record_count(round_index):
+    finished = get_fit(0.5)
+    rounds = finished.rounds[: round_index + 1 or None]
+    fit = advance_fit(Fit(finished.plan, rounds), [None] * len(finished.plan.cohorts))
+    assert f"no site answered round {len(rounds)}" in fit.result.refusal and "export" in fit.result.refusal
+
+
 def test_default_share_is_the_least_that_reaches_the_width():
     consortium, _ = get_study(replace(CASE, outcome_share=0.5))
     budgets = build_budgets(consortium)
@@ -95,7 +103,7 @@ def test_sites_that_cannot_pay_are_left_out_or_refuse_the_fit():
         EffectRefusedError, match=r"more than remains at site_00 and site_01; --share 0\.3 buys"
     ):
         plan_fits(consortium, [QUESTION], build_budgets(consortium, site_00=0.1, site_01=0.3), 0.5)
-    with pytest.raises(EffectRefusedError, match="no longer offered for fits; run a new search"):
+    with pytest.raises(EffectRefusedError, match="no longer offered for fits; run a new search.*14 days"):
         plan_fits(consortium, [QUESTION], dict(list(build_budgets(consortium).items())[2:]))
 
 

@@ -51,11 +51,17 @@ def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:
     plan = fit.plan
     indices = tuple(index for index, answer in enumerate(answers) if answer is not None)
     rounds = (*fit.rounds[:-1], replace(fit.rounds[-1], answered_indices=indices))
+    if not indices:
+        refusal = (
+            f"no site answered round {len(rounds)}: since the fit began, each has changed its export or its "
+            "approval, left, or used up its allowance; run a new search, and fit on its graph"
+        )
+        return Fit(plan, rounds, FitResult(refusal=refusal))
     items = _decode_sums(plan, rounds[-1], answers)
     if rounds[-1].is_last:
         return Fit(plan, rounds, _build_result(plan, list(items.values()), indices))
     if not items:
-        refusal = "no site released the first sums, because too few records have all of the variables"
+        refusal = "no site released the sums, because too few records have all of the variables"
         return Fit(plan, rounds, FitResult(refusal=refusal))
     return Fit(plan, (*rounds, _plan_next_round(plan, rounds, items)))
 

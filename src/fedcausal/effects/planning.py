@@ -60,7 +60,8 @@ def plan_fits(
     if len(changed_sites := [name for name in site_names if name not in allowances]) > max_absent_count:
         raise EffectRefusedError(
             f"the graph's records of {join_some_names(changed_sites)} are no longer offered for fits; "
-            "run a new search, and fit on its graph"
+            "run a new search, and fit on its graph. In the first 14 days of a quarter, a new graph has the "
+            "new exports only once every site that is due has refreshed"
         )
     predictions = [item for scope in scopes for item in predict_models(scope, allowances)]
     shares = np.array([_find_least_share(item) for item in predictions])
