@@ -103,7 +103,7 @@ def test_sites_that_cannot_pay_are_left_out_or_refuse_the_fit():
         EffectRefusedError, match=r"more than remains at site_00 and site_01; --share 0\.3 buys"
     ):
         plan_fits(consortium, [QUESTION], build_budgets(consortium, site_00=0.1, site_01=0.3), 0.5)
-    with pytest.raises(EffectRefusedError, match="no longer offered for fits; run a new search.*14 days"):
+    with pytest.raises(EffectRefusedError, match=r"no longer offered for fits; run a new search.*14 days"):
         plan_fits(consortium, [QUESTION], dict(list(build_budgets(consortium).items())[2:]))
 
 
