@@ -39,6 +39,7 @@ def check_rounds(
             # No analyst of a run asks for a fit.
             if charge.purpose in ("legacy", "fit") or entry.reservation is None:
                 yield f"site {site} paid for {charge.purpose} outside an export's reservation"
+            if entry.reservation is None:
                 continue
             # The noisy counts of "schedule" are charged again if an export returns.
             if charge.purpose != "schedule" or not counts[charge.cohort_id, charge.purpose]:
@@ -53,8 +54,9 @@ def check_rounds(
         if count > 1:
             yield f"cohort {cohort_id} of site {site} paid {count} times for the round {purpose}"
     for cohort_id, rho in rhos.items():
-        if rho > (price := min(prices.get(cohort_id, _MAX_EXPORT_RHO), _MAX_EXPORT_RHO)) + _TOLERANCE:
-            yield f"cohort {cohort_id} of site {site} paid rho {rho}, above the price of {price}"
+        for kind, price in (("offered", prices.get(cohort_id, 0.0)), ("documented", _MAX_EXPORT_RHO)):
+            if rho > price + _TOLERANCE:
+                yield f"cohort {cohort_id} of site {site} paid rho {rho}, above the {kind} price of {price}"
     for (epoch, group), share in floor_shares.items():
         if share > 1 + _TOLERANCE:
             yield f"the {group} of site {site} used {share} noise floors in epoch {epoch}"

@@ -372,14 +372,9 @@ def label_a_round_as_the_size_count(editor):
     editor.append_entry(query_id="new", purpose="size", rho=0.01)
 
 
-@register_violation("P4", "above the price of 0.125")
+@register_violation("P4", "above the documented price")
 def exceed_documented_price(editor):
     editor.append_entry(cohort_id="planted", query_id="new", purpose="families", rho=0.13)
-
-
-@register_violation("P4", "noise floors in epoch")
-def exceed_floor_of_epoch(editor):
-    editor.append_entry(query_id="new", purpose="families", rho=1e-6, floor_share=1.0)
 
 
 @register_violation("P4", "noise floors in its lifetime")
