@@ -1,5 +1,6 @@
 """The coordinator trusts a site with nothing but its own ledger and answers."""
 
+import math
 import socket
 import ssl
 
@@ -11,6 +12,8 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
+from fedcausal.protocol.dictionary import FollowUp
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.queries.registry import get_query_price
@@ -139,6 +142,23 @@ def test_invalid_offer_is_refused(create_site, alter_cohort, cause):
     offer = site.build_offer()
     with pytest.raises(InputError, match=cause):
         site.send_message("PUT", messages.OFFER_PATH, replace(offer, cohorts=alter_cohort(offer.cohorts[0])))
+
+
+@pytest.mark.parametrize("field", ["fit_allowance", "fit_remaining"])
+@pytest.mark.parametrize("price", [Price(math.nan, 0.1), Price(0.02, math.inf), Price(-0.02, 0.1)])
+def test_offer_with_an_invalid_price_of_fits_is_refused(create_site, field, price):
+    site = create_site()
+    with pytest.raises(InputError, match=field):
+        site.send_message("PUT", messages.OFFER_PATH, replace(site.build_offer(), **{field: price}))
+
+
+def test_offer_that_json_cannot_store_is_refused(cluster, create_site):
+    site = create_site()
+    offer = site.build_offer()
+    definitions = replace(offer.definitions, follow_ups=(FollowUp("a", "b", math.inf),))
+    with pytest.raises(InputError, match="horizon"):
+        site.send_message("PUT", messages.OFFER_PATH, replace(offer, definitions=definitions))
+    assert get_site_status(cluster, site).name == site.name
 
 
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):
