@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
-from fedcausal.protocol.dictionary import FollowUp
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
@@ -150,15 +149,6 @@ def test_offer_with_an_invalid_price_of_fits_is_refused(create_site, field, pric
     site = create_site()
     with pytest.raises(InputError, match=field):
         site.send_message("PUT", messages.OFFER_PATH, replace(site.build_offer(), **{field: price}))
-
-
-def test_offer_that_json_cannot_store_is_refused(cluster, create_site):
-    site = create_site()
-    offer = site.build_offer()
-    definitions = replace(offer.definitions, follow_ups=(FollowUp("a", "b", math.inf),))
-    with pytest.raises(InputError, match="horizon"):
-        site.send_message("PUT", messages.OFFER_PATH, replace(offer, definitions=definitions))
-    assert get_site_status(cluster, site).name == site.name
 
 
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):

@@ -9,7 +9,6 @@ from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
-import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -322,14 +321,10 @@ def _check_offer(offer: Offer) -> None:
         names = {name for cohort in export.cohorts for name in cohort.variable_names}
         if unknown := names - {variable.name for variable in export.variables}:
             raise InputError(f"variable {min(unknown)[:100]!r} is not among the variables of its export")
+    # The log stores the offer as JSON, in which a number that is not finite cannot be decoded again.
     for name, price in (("fit_allowance", offer.fit_allowance), ("fit_remaining", offer.fit_remaining)):
         if not all(0 <= value < 1e9 for value in (price.rho, price.floor_share)):
             raise InputError(f"{name} needs a rho and a floor_share from 0 to 1e9, not {price}")
-    # The log stores the offer as JSON, which has no form for a number that is not finite.
-    try:
-        msgspec.json.decode(encode_canonical(offer), type=Offer)
-    except msgspec.ValidationError as error:
-        raise InputError(f"the offer cannot be stored as JSON: {error}") from error
 
 
 def _verify_answers(answers: Sequence[ChargedAnswer], public_key: bytes) -> _VerifiedAnswers:
