@@ -20,6 +20,7 @@ from fedcausal.transport.connection import Connection
 from fedcausal.transport.credentials import create_client_context
 from fedcausal.transport.tokens import create_token, hash_token
 from testbed.coordinator_cluster import HOST, wait_until
+from testbed.scripted_site import create_table
 
 
 def compute_count_answer(site):
@@ -149,6 +150,19 @@ def test_offer_with_an_invalid_price_of_fits_is_refused(create_site, field, pric
     site = create_site()
     with pytest.raises(InputError, match=field):
         site.send_message("PUT", messages.OFFER_PATH, replace(site.build_offer(), **{field: price}))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the state keeps no sum for a cohort before its offer"
+)
+def test_charge_before_the_offer_of_a_refresh_counts_for_its_cohort(cluster, create_site):
+    site = create_site()
+    site.send_offer()
+    site.set_tables(create_table(1))
+    site.charge_answers(*compute_count_answer(site))
+    site.send_offer()
+    [budget] = get_site_status(cluster, site).budgets
+    assert budget.spent_rho > 0
 
 
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):
