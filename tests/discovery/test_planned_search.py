@@ -2,6 +2,7 @@
 
 from functools import cache
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -158,6 +159,20 @@ def test_cohorts_of_one_site_count_as_one_site():
 
     assert (test.key.method, test.site_count, find_errors(CASE, result.graph)) == ("family", 3, {})
     assert counts == pytest.approx([120_000, 60_000, 60_000], rel=0.1)
+
+
+def test_site_effects_beside_a_sparse_conditioner_can_be_sent_as_json():
+    def generate_sparse_columns(rng, row_count, site_index):
+        columns = generate_columns(rng, row_count, site_index)
+        return columns | {"age": np.where(rng.random(row_count) < 0.04, columns["age"], np.nan)}
+
+    study = build_study(Case(generate_sparse_columns, ""), (90_000, 60_000, 70_000), 1)
+    result = run_reference(PooledSites(*study, 1, thread_count=1))
+    keys = [edge.weakest_test.key for edge in result.graph.edges if edge.weakest_test]
+    descriptions = [result.inspector.describe_test(key) for key in keys if key.method == "family"]
+
+    assert any("age" in item.key.given for item in descriptions)
+    assert msgspec.json.encode([item.sites for item in descriptions])
 
 
 def test_test_outside_the_plan_uses_the_moments():

@@ -104,7 +104,7 @@ def predict_omitted_path(
         elif min(first, second) > _MIN_LEVEL_CORRELATION:
             # Where most records have a merged level, the few others say little about the size of its effect.
             total += parameters.MERGED_LEVEL_RATIO * path + (share / (1 + share)) ** 2
-    return total
+    return float(total)
 
 
 def predict_damped_path(family: IndexedFamily, pool: Pool, adjusted: Sequence[int]) -> float:
