@@ -12,12 +12,14 @@ from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.simulation.local_cluster import reserve_port
+from tests.effects.test_cluster_fits import write_study
 from tests.support.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
 
 TESTED_PAGES = {
     "README.md",
     "docs/analysts.md",
     "docs/api.md",
+    "docs/effects.md",
     "docs/evidence.md",
     "docs/local-runs.md",
     "docs/operators.md",
@@ -62,6 +64,17 @@ def test_local_runs(tmp_path):
         assert "0 pairs changed" in terminal.run_page("docs/local-runs.md")
         terminal.run_command("export FEDCAUSAL_CREDENTIAL=cluster/credentials/analyst.json")
         wait_until(lambda: terminal.try_command("fedcausal search sites").stdout.count("online") == 6)
+
+
+def test_effects(tmp_path):
+    write_study(tmp_path / "study", site_count=3)
+    with Terminal(tmp_path) as terminal:
+        terminal.run_command("fedcausal cluster up cluster --study study")
+        terminal.run_command("export FEDCAUSAL_CREDENTIAL=cluster/credentials/analyst.json")
+        wait_until(lambda: terminal.try_command("fedcausal search sites").stdout.count("online") == 3)
+        terminal.run_command("fedcausal search submit")
+        output = terminal.run_page("docs/effects.md")
+    assert "Risk difference of injury" in output and "Calibrated by fracture" in output
 
 
 def test_dictionary_and_mapping_examples(tmp_path):
