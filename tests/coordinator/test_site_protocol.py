@@ -3,7 +3,9 @@
 import math
 import socket
 import ssl
+import tracemalloc
 
+import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
@@ -163,6 +165,24 @@ def test_charge_before_the_offer_of_a_refresh_counts_for_its_cohort(cluster, cre
     site.send_offer()
     [budget] = get_site_status(cluster, site).budgets
     assert budget.spent_rho > 0
+
+
+def test_submission_with_more_queries_than_a_batch_is_refused_before_they_are_decoded():
+    family = [[0], [], [], "identity", [0] * 1024, [], [1, 1, 1], [0] * 1024]
+    query = {
+        "type": "family",
+        "features": [{"type": "levels", "variable": "a"}],
+        "packed_families": [family] * 1000,
+    }
+    answer = {"key": {"site": "site", "cohort_id": "cohort", "query": query}, "body": b"", "signature": b""}
+    content = msgspec.msgpack.encode({"answers": [{"answer": answer, "salt": bytes(32)}] * 5})
+    tracemalloc.start()
+    try:
+        with pytest.raises(InputError, match="queries have"):
+            messages.decode_message(content, messages.Submission)
+        assert tracemalloc.get_traced_memory()[1] < len(content)
+    finally:
+        tracemalloc.stop()
 
 
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):

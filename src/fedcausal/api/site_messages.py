@@ -425,6 +425,24 @@ class Submission(msgspec.Struct, frozen=True):
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 
+class _RawKey(msgspec.Struct):
+    query: msgspec.Raw
+
+
+class _RawAnswer(msgspec.Struct):
+    key: _RawKey
+
+
+class _RawChargedAnswer(msgspec.Struct):
+    answer: _RawAnswer
+
+
+class _RawSubmission(msgspec.Struct):
+    """The encoded queries of a `Submission`."""
+
+    answers: Annotated[tuple[_RawChargedAnswer, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
+
+
 _Message = TypeVar("_Message")
 
 
@@ -434,9 +452,18 @@ def encode_message(message: msgspec.Struct) -> bytes:
 
 def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
     try:
+        if message_type is Submission:
+            _check_query_size(content)
         return msgspec.msgpack.decode(content, type=message_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"malformed {message_type.__name__} message: {error}") from error
+
+
+def _check_query_size(content: bytes) -> None:
+    """A decoded query can take 40 times its size. The answers of a `Submission` belong to one batch."""
+    answers = msgspec.msgpack.decode(content, type=_RawSubmission).answers
+    if (byte_count := sum(len(item.answer.key.query) for item in answers)) > MAX_BATCH_BYTES:
+        raise InputError(f"the submission's queries have {byte_count} bytes; the limit is {MAX_BATCH_BYTES}")
 
 
 def compute_dictionary_digest(dictionary: Dictionary) -> str:
