@@ -24,27 +24,28 @@ No check of 0.7.0 had to be kept.
 
 ## Results
 
-The table has 150 generators of `tests/accuracy/` on seeds 301 to 303, which no tuning used. The generators themselves were used for tuning, and random networks are left out.
+The table has 150 generators of `tests/accuracy/` on seeds 501 to 503, which no tuning used. The generators themselves were used for tuning, and random networks are left out.
 Each cell has the count for release 0.7.0, and then for this method.
 
 | Class | Studies | False `adjacent` | False `separated` | Wrong marks | `unresolved` |
 |---|---|---|---|---|---|
-| Selectively missing causes | 45 | 4, 0 | 1, 0 | 0, 0 | 1,385, 34 |
-| Interactions | 39 | 21, 0 | 6, 0 | 17, 1 | 582, 444 |
-| Shared risk scores | 27 | 0, 0 | 0, 0 | 0, 0 | 440, 104 |
-| Many levels and detection limits | 18 | 0, 0 | 0, 0 | 0, 0 | 265, 175 |
+| Selectively missing causes | 45 | 5, 0 | 1, 0 | 1, 0 | 1,372, 31 |
+| Interactions | 39 | 19, 1 | 4, 0 | 9, 0 | 558, 474 |
+| Shared risk scores | 27 | 0, 0 | 0, 0 | 0, 0 | 434, 125 |
+| Many levels and detection limits | 18 | 0, 0 | 0, 0 | 0, 0 | 252, 181 |
 | Copies | 9 | 0, 0 | 0, 0 | 0, 0 | 42, 42 |
-| Derived variables | 48 | 2, 0 | 6, 3 | 0, 0 | 79, 76 |
-| Subgroups | 6 | 0, 0 | 0, 0 | 0, 0 | 147, 6 |
-| The other small cases | 258 | 0, 0 | 11, 10 | 0, 0 | 179, 189 |
-| All | 450 | 27, 0 | 24, 13 | 17, 1 | 3,119, 1,070 |
+| Derived variables | 48 | 3, 0 | 7, 2 | 0, 0 | 74, 76 |
+| Subgroups | 6 | 0, 0 | 0, 0 | 0, 0 | 128, 7 |
+| The other small cases | 258 | 1, 0 | 9, 6 | 0, 0 | 182, 186 |
+| All | 450 | 28, 1 | 21, 8 | 10, 0 | 3,042, 1,122 |
 
-The remaining separations are of an exclusive or, of an effect of sex that the sex term of eGFR cancels, and of a product's factor given a noisy copy of the product.
-The last was fixed after this measurement: a member of the set now explains two correlated squares only if its own square correlates more. That removed the separation in 5 of 9 draws.
+The remaining separations are of an exclusive or, and of an effect of sex that the sex term of eGFR cancels. The false edge is in the first [open](#open) case.
 
-Further draws showed two rarer errors. One input of a weighted mean was `separated` from their effect in 4 of 70 draws. An input's separation given a derived variable now has to be precise
-while the inputs may replace that variable and a tenth of the sampled graphs have the edge, which left none in 140 draws. On the clinical tuning seeds, this raised the unresolved pairs without an edge from 13.2% to 13.4% of the true edges,
-and lowered the separated clear edges from 0.23% to 0.17%. The other error, a wrong arrowhead at a treatment with an interaction, is open: marks read moment tests, which omit the product.
+An earlier sweep, and further draws of its cases, led to two more fixes:
+
+- A product's factor was `separated` given a noisy copy of the product, in 5 of 9 draws. A member of the set now explains two correlated squares only if its own square correlates more.
+- One input of a weighted mean was `separated` from their effect, in 4 of 70 draws. While the inputs may replace a derived variable, and a tenth of the sampled graphs have the edge, that separation now has to be precise.
+  None remains in 140 draws. On the clinical tuning seeds, the unresolved pairs without an edge rose from 13.2% to 13.4% of the true edges.
 
 On five tuning seeds of the clinical development generator (120 variables, 12 sites, 3 million records), the first of these changes moved the share of clear edges that are `adjacent`
 from 80.5% to 80.2%, and those that are `separated` from 0.58% to 0.75%. False `adjacent` edges stayed at 0.2 a study. [Accuracy](../docs/accuracy.md) has the figures of the release.
@@ -69,6 +70,8 @@ A family has at most 64 terms. That limit first dropped the products without not
 
 ## Open
 
+- An interaction at a treatment with a weak effect can put the outcome before the treatment. In 60 draws of 160,000 records, 12 had a wrong arrowhead (11 with 0.7.0) and 1 a false edge (none with 0.7.0).
+  The facts behind the marks read moment tests without the bias that `omitted_terms.py` predicts. Adding it there is the next attempt.
 - No product of two non-parents is screened, so an exclusive or is `separated`.
 - Three-way interactions give one or two false edges in a discrete network of 30 variables with random tables.
 - The thresholds in `hubs.py` are tuned on the generators of `tests/accuracy/`. The mechanisms were not ablated one at a time on the clinical generator.

@@ -85,6 +85,11 @@ def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect(seed):
     assert "wrong_marks" not in find_case_errors(seed, (40_000,) * 4, treatment_slope=-0.125)
 
 
+@mark_open("the order puts the outcome before the treatment, so no family conditions on the treatment")
+def test_interaction_gives_no_false_edge_beside_a_treatment_with_a_weak_effect():
+    assert "false" not in find_case_errors(503, (40_000,) * 4, treatment_slope=-0.125)
+
+
 @pytest.mark.parametrize("seed", [45006, 45012])
 def test_set_with_a_common_effect_separates_no_edge(seed):
     rng, size = np.random.default_rng(seed), 12
