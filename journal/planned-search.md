@@ -35,7 +35,14 @@ Development generator, 120 variables, 12 sites, 3 million rows, means of the tun
 | Tiers in a knowledge file, so the plan lacks them | 72% | 87.6% | 78.1% | 0.7 | 8.8% |
 
 The guess was that tiers from a file would lose most families, and that `run` would have to copy them into its dictionary. It does not.
-The accuracy of a roster with mixed plans was measured only on one study of six variables, in `tests/discovery/test_planned_search.py`.
+
+The same three studies at commit 1e95c74, where every second site has answered only an earlier plan, which those six sites gave:
+
+| Roster | Edges with a family test | Clear `adjacent` | With an arrowhead | False `adjacent` | False `unresolved` |
+|---|---|---|---|---|---|
+| One plan | 88% | 87.5% | 50.8% | 0.7 | 13.1% |
+| Two plans | 81% | 82.8% | 48.9% | 0.7 | 15.3% |
+
 A plan that extends a base plan ignores it, and is derived anew.
 
 ## Exact tests showed two gaps
@@ -62,6 +69,8 @@ expectation is under 0.06. On two development studies this changed no status. Re
 | The same, but only if it is joined to the other end. Also if it is a common neighbour that is never observed with another neighbour | 4 | 0.3% |
 | Also the other causes of a common neighbour | 0, and 1 in 600 graphs | Not measured apart |
 
+The comparison with exact IOD later found [3 false edges in 200 other graphs](bugs/separator-that-no-site-holds.md).
+
 The earlier search left an edge unresolved whenever no site held all its possible separators. The new one trusts the pooled matrix where every entry is measured. So in a
 chain whose sites hold two variables each, the two true edges are now `adjacent`, although independences alone do not decide them.
 
@@ -71,5 +80,5 @@ chain whose sites hold two variables each, the two true edges are now `adjacent`
 The matrix repair needs 40 eigendecompositions. It records the QL rotations and applies them only to the vectors that it needs: at 600 features that takes 58 ms for a few vectors
 and 122 ms for all, against 51 ms for LAPACK on one core. The start value of a binary regressor had used Brent's method, and is the root of a quadratic.
 
-One development study (40 variables, 8 sites, 600,000 rows, without a learned shape) gave the same answers, plan, records and graph twice: with 3 threads and AVX-512, and with one thread,
+A development study (40 variables, 8 sites, 600,000 rows) and a study of 4 variables with a learned season each gave the same answers, plan, records and graph twice: with 3 threads and AVX-512, and with one thread,
 kernels compiled for Nehalem, NumPy's baseline code, and the C library's functions without FMA. No other architecture or operating system was tried.
