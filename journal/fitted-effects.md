@@ -68,6 +68,20 @@ A second generator, `benchmarks.effect_coverage`, showed four errors that the fi
 | A site whose coefficients are far from the plan's has a larger Newton error | 3 margins at that site |
 | Noise gave one site's marginal a false tail, and so a wrong unit | 33% at that site |
 
+## A new-user cohort
+
+A simulated cohort of 5 sites and 3 million records has censoring, unequal follow-up and 6 covariates. In `fedcausal run --seed 202`, four fits shared one allowance.
+
+| Effect of the drug | True | Fitted |
+|---|---|---|
+| Hazard ratio of stroke | 0.75 | 0.743 (0.716 to 0.767); the search's family gave 0.755 (0.743 to 0.768) for free |
+| Hazard ratio of cancer | 1 | 1.03 (0.93 to 1.14) |
+| Rate ratio of visits | 0.7 | 0.695 (0.675 to 0.716) |
+| Odds ratio of kidney injury without diabetes, from a separate fit with `--by` and the whole allowance | 0.8 | 0.81 (0.76 to 0.85) |
+| The same with diabetes | 2 | 1.94 (1.89 to 1.99), which just misses |
+
+The drug was adjacent to stroke and separated from cancer. With seed 201, the first pair was unresolved, since its paths nearly cancel given smoking alone.
+
 ## Not built
 
 - **A piecewise baseline hazard.** It needs a response that depends on the follow-up time. See [the bug](bugs/hazard-ratio-with-changing-baseline.md).
