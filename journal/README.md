@@ -2,8 +2,7 @@
 
 Each file records one decision: the problem, the options with their numbers, and what failed. [bugs/](bugs/) has a note on each bug, named after its symptom.
 
-Four designs are built under `experiments/`, and are not yet part of the product. Each entry ends with the steps that remain:
-[the family method](family-method.md), [its queries](family-queries.md), [epochs](epochs.md) and [fitted effects](fitted-effects.md).
+Start with [the family method](family-method.md), [its queries](family-queries.md), [epochs](epochs.md), [the pinned plan](pinned-plan.md) and [fitted effects](fitted-effects.md).
 
 | Entry | Subject |
 |---|---|
@@ -48,6 +47,7 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
 | [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
+| [keys-of-former-replicas](keys-of-former-replicas.md) | What a cut-off or removed replica can still do |
 | [ledger-protocol](ledger-protocol.md) | The ledger protocol |
 | [local-cluster](local-cluster.md) | The local cluster's processes and ports |
 | [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |
@@ -67,10 +67,12 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [pair-flags](pair-flags.md) | Flags of a pair, beyond its own test |
 | [pair-gate](pair-gate.md) | The count gate for pairs of variables |
 | [performance-of-first-release](performance-of-first-release.md) | Performance of the first release |
+| [pinned-plan](pinned-plan.md) | The pinned plan in the coordinator |
+| [planned-search](planned-search.md) | A search under a committed plan |
 | [pooled-speed](pooled-speed.md) | The pooled search on one core |
 | [port-443](port-443.md) | Port 443 behind a stock proxy |
 | [ported-cases](ported-cases.md) | Ports of the independent reproduction scripts |
-| [privacy-review-of-answer-version-4](privacy-review-of-answer-version-4.md) | An independent privacy review of answer version 4 |
+| [privacy-review-of-answer-version-4](privacy-review-of-answer-version-4.md) | Privacy review of answer version 4 |
 | [promise-checker](promise-checker.md) | The promise checker |
 | [query-kinds](query-kinds.md) | One object for each kind of query |
 | [reading-exports](reading-exports.md) | Reading hospital exports |
@@ -106,4 +108,5 @@ Four designs are built under `experiments/`, and are not yet part of the product
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
 | [whole-studies](whole-studies.md) | The family method on whole studies |
+| [witnessed-log-positions](witnessed-log-positions.md) | Sites and clients witness the log |
 | [yardsticks](yardsticks.md) | Yardsticks for dense and real data |

@@ -127,12 +127,14 @@ def reference_command(
     from fedcausal.protocol.progress import SearchProgress
     from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
-    from fedcausal.simulation.roster_reference import open_exports, rebuild_sites, run_roster_reference
 
     study = open_study(study_directory)
     check_settings(settings, study.dictionary)
     local_graph = LocalGraph(roster_from) if roster_from else None
     base, roster = (local_graph.document, local_graph.roster) if local_graph else (None, None)
+    if base:
+        # It loads the sites' ledger records, and with them the certificate library.
+        from fedcausal.simulation.roster_reference import open_exports, rebuild_sites, run_roster_reference
     if roster and seed is not None:
         check_settings(settings, roster.dictionary)
     if additions and (roster is None or seed is None):
