@@ -114,7 +114,14 @@ def format_edge_counts(graph):
 
 
 def print_separations(graphs, study, shows_details):
-    separations = [separation for graph in graphs for separation in graph.separated]
+    inputs = {item.name: set(item.inputs) for item in study.dictionary.derivations}
+    # Its inputs fix a derived variable, so its residual is only the misfit of the regression.
+    separations = [
+        item
+        for graph in graphs
+        for item in graph.separated
+        if not any(name in inputs and inputs[name] <= set(item.given) for name in (item.x, item.y))
+    ]
     for label in ("linear", "additive"):
         effects = PooledEffects(study.dictionary, open_tables(study), label == "additive")
         values = np.array([effects.compute_effect(s.x, s.y, s.given) for s in separations])
