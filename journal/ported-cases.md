@@ -1,7 +1,76 @@
 # Ports of the independent reproduction scripts
 
 The independent reproduction scripts were written against 0.3.0 and are not in this repository. Each exits with 1 while its bug is present, 0 when the promise holds,
-and 2 on a harness error, which is no pass. `--control` leaves the trigger out. Some fixes refuse a step that a script took for granted. These are the edits that make them run on 0.5.0.
+and 2 on a harness error, which is no pass. `--control` leaves the trigger out. Some fixes refuse a step that a script took for granted.
+
+## Answer version 4
+
+A model that wrote none of the redesign ran the scripts once each, on commit 1264e69 with the fixes below. It also wrote the ports, and nobody has checked them independently or run them on an earlier release.
+`testbed/ported_cases.patch` has the edits: apply it with `patch -p1` to a copy of the scripts. A port counts in place of its original.
+
+| Group | Cases | Exit 0 | Exit 1 | Harness error | Not run |
+|---|---|---|---|---|---|
+| `open/` | 13 | 13 | 0 | 0 | 0 |
+| `exports/` | 9 | 9 | 0 | 0 | 0 |
+| `faults/`, without the two measurements | 8 | 8 | 0 | 0 | 0 |
+| `method` | 37 | 32 | 3 | 1 | 1 |
+| `evidence` | 20 | 14 | 1 | 1 | 4 |
+| `loss` | 19 | 17 | 0 | 2 | 0 |
+| `privacy` | 28 | 17 | 0 | 4 | 7 |
+
+The groups `input` and `stall` were not run. Two cases of `open/` exit with 2 as written:
+
+- `old_site_disk_reverts_records --refresh` expects a second refresh in a period to count at once. The port runs `site replace`. It also ignores `sealed_on`, which the original takes for a notice, so that it would accept any change.
+- `odds_ratio_of_independent_rare_pair` has 250 events at each site, and the count gate now needs about 400, so `effect` refuses. With 450 events, 1 of 36 intervals excludes 1.
+  A lower gate would change the released bytes, and was not tried (`test_outcome_with_250_records_at_each_site_has_an_unadjusted_effect`, an expected failure).
+
+### Old mistakes that had returned
+
+| Case | Symptom | Cause | Fix |
+|---|---|---|---|
+| `confounder_in_substudy` | A false `adjacent` edge with full support | The predicted path through a variable of one small site was 64% of the effect. The tolerance had only the error of the pair's own test, a seventh of the path's | The tolerance includes the path's error. A neighbour of one end also counts if its other link is too imprecise to confirm |
+| `malformed_offer_crashes_replicas`, by reading | An offer with a `fit_allowance` of NaN passed every check, and its stored JSON could not be decoded | The new prices had no bounds | Both prices are checked |
+| `oversized_submission_exhausts_leader`, with family queries | 34 MB took 1,387 MB at the leader, which lost its leadership | Each list was bounded, but not their product | The encoded queries may not exceed one batch, 8 MiB. The same request takes 68 MB. The expansion below that limit remains |
+| `open/rollback/*` | Five runs stopped, because the sites never came online | A charge now precedes the first offer, and had one attempt. The harness's proxy lets only one replica serve reads, so each attempt went to that follower | A request without retries follows one leader hint |
+| `worker_faults` | `reference --roster-from graph.json` refused the graph of a deployment with default approvals | It assumed the noise plan of `fedcausal run` | It tries the default price of each quarter, and selects by the noisy counts |
+| A change of each field of a fit, signed by the cluster | Unknown fields, `model_count`, and a site that was left out without being named, still verified | `verify` did not compare them | It does. No forgery changed a site's estimate |
+
+The first fix changes no count of `clinical_registry` on seed 4001. Widening only the tolerance was not enough: in one of four seeds of its test, the second link had a z-score of 2.6, so the variable was no candidate.
+
+### The registry
+
+`check_floor.py` needs twelve searches, which did not fit the time. These are single studies of 120 variables, and each meets the limits on the graph.
+
+| Study | False edges, separations and marks | Plain edges `adjacent` | Correct marks | False `unresolved` | Effects given, of 40 | Misses |
+|---|---|---|---|---|---|---|
+| Seed 4001, `reference`, with no reversal in a second draw | 0 | 324 of 356 | 439 | 36 | Not asked | |
+| Seed 4002, `run` | 0 | 292 of 342 | 326 | 38 | 26 | 1 |
+| Control of seed 4001, `run` | 0 | 302 of 304 | 569 | 3 | 40 | 0 |
+
+Seed 4002 exits with 1, because 35% of its effects are refused and the limit is 20%. The script does not pass `--fit`, which an adjusted effect now needs unless the search has its regression.
+
+### What remains
+
+| Case | Exit code | Reason |
+|---|---|---|
+| `k7_cancellation`, `k9_exclusive_or` | 1 | They are known issues, as before. `k9_product` now holds |
+| `restore_forgets_cohort_spending` | 1 | A refreshed cohort's `spent_rho` is 0.12453 before a restore and 0.125 after it, because the state drops charges that precede the offer. The ledger is right. It is an expected failure |
+| `history_changes_graph` | 2 | An earlier search pins the plan, so the two histories have different rosters |
+| `counts_released_after_withdrawal`, `addition_columns_identify_patient`, `addition_ids_reveal_equal_patients` | 2 | Small additions are no longer offered or charged one by one |
+| `reused_search_id_crashes_followers` | 2 | It waits for row-level answers, and an archived id can no longer be used again |
+| `malformed_offer_crashes_replicas`, `unrequested_answer_breaks_verify`, `failed_approval_spends_budget` | 2 | They use removed fields or messages, and have no port. The first has the test above |
+| The three forgery scripts | Not run | `tests/evidence/test_forgeries.py` has their variants, and `test_forged_fits.py` those of fits. The port of `known_bugs_k21_k24_k26` omits its forgeries too |
+| Seven scripts on tables, pools, merges, baselines and additions without identifiers | Not run | Their mechanisms are gone |
+| `privacy_campaign`, `dagitty_reserved_name` | Not run | There was no time for the first one's port, and the second needs R |
+
+`restore_after_secret_change` holds after three edits. Its repeated search needs a new id, the tokens need `cluster reinstate`, and it waits for a new cohort id instead of an absent count.
+Which of these caused its earlier exit code of 1 was not determined.
+
+The commands of the 0.6.0 manuals for analysts and local runs, and the steward's `check`, `snapshot`, `approve`, `ledger` and `withdraw`, ran with their documented exit codes, as did the Python example. The fields of their JSON were not compared with those of 0.6.0.
+
+## Release 0.5.0
+
+These are the edits that make the scripts run on 0.5.0.
 
 Every port exits with 0 on 7fe1edd, also with `--control` where it has one. Every port exits with 1 on 0.3.0, with these exceptions:
 
@@ -14,7 +83,7 @@ A review by a model judged three kinds of an earlier set of ports weaker than th
 - `stability_overstates` can pass on its added strong pair alone, and `departed_site_stays_in_baseline` checks nothing, since no graph has a baseline.
 - `check_floor.py` stands in for both cases of `clinical_registry.py`, and tolerates a few false claims.
 
-## Forgeries
+### Forgeries
 
 This covers `forged_cohort_lists_verify`, `omitted_answers_verify`, `forged_roster_verifies` and `known_bugs_k21_k24_k26`. A rebuilt bundle is unsigned, and `verify --trusted-keys` fails it for that alone.
 So each forgery is verified in six variants, with and without `--trusted-keys`. A failure needs exit code 1 and a report, so a traceback does not count.
@@ -37,7 +106,7 @@ So each forgery is verified in six variants, with and without `--trusted-keys`. 
 
 Searches have no baseline any more. So `Availability` gets one only where it accepts one; otherwise the forged baseline is set on the resulting graph.
 
-## `faults/worker_faults`
+### `faults/worker_faults`
 
 The original required that a search fails while every worker gets SIGKILL. Since the fix of that behaviour, [a kill pauses the search](../docs/rosters.md), and only internal errors fail it. The port requires both:
 
@@ -46,7 +115,7 @@ The original required that a search fails while every worker gets SIGKILL. Since
 
 The failed tasks are counted in the leader's log. A first draft limited the signalled processes to 13 and counted 45, because a replica also replaces its idle spare worker every 0.5 s.
 
-## Tables
+### Tables
 
 Both scripts wait until each batch is answered or refused, and average the distinct answers against the original limits. The controls permit no refusal.
 
@@ -55,14 +124,14 @@ Both scripts wait until each batch is answered or refused, and average the disti
   Each part needs two distinct tables. The original limit is an error of 5. In addition, the stated deviations must combine to at least `min_record_count`, 10, and the measured noise must not be significantly below the stated.
   They combined to 11.1 and 11.7, against 2.6 and 3.7 on 0.3.0.
 
-## After a restore
+### After a restore
 
 - **`restore_backup`** in the harnesses of `operator/`, `sites/` and `faults/`. If the restored directory has `credentials/restore-admin.json`, run `cluster reinstate` with it for the admin and every site.
   Every token is then valid, as after a restore by 0.3.0. This serves `archive_after_restore_loses_answers`, `archive_overwrites_complete_bundle`, `restore_forgets_cohort_spending`,
   `restore_readmits_removed_key`, `checkpoint_ignored_by_running_site` and the three `faults/restore_*` scripts.
 - **`known_bugs_k21_k24_k26`.** Reinstate every identity, and require status 200 for alice's read. Otherwise the 503 of a suspended token would pass for concealment.
 
-## Other refused steps
+### Other refused steps
 
 - **`continued_search_loses_separation`.** Require a baseline on night 2 only if that graph has a `search_state`. The separations that it must keep are still required.
 - **`departed_site_stays_in_baseline`.** Submit all five searches with `quorum.record_fraction` 0.7, because the stopped site's addition now counts towards the quorum.
@@ -72,7 +141,7 @@ Both scripts wait until each batch is answered or refused, and average the disti
 - **`killed_check_keeps_records`.** Also send SIGKILL once the command has a descriptor of an unlinked, non-empty file in the site's directory, and require that the signal ended it.
   Any file that appeared there during the command, and remains at the end, counts as a copy.
 
-## `privacy_campaign`
+### `privacy_campaign`
 
 `FIELDS` lists the five new fields of an offer and `boot_id` of a poll, and the checker checks each value. The proxy also records each `offer_tag` that the coordinator returns.
 An offer's cohort without variables does not replace an earlier description in the checker, or the checks of its answers would be empty.
@@ -91,7 +160,7 @@ An offer's cohort without variables does not replace an earlier description in t
 
 Two successive counts can differ by fewer than 10 records. [The privacy model](../docs/privacy.md#budget) promises noise for that difference and no gate, so the port counts these, as it counts small cells.
 
-## Running them
+### Running them
 
 - `libfaketime` makes `time.sleep` fail with EINVAL, also in a bare interpreter, and `site snapshot --add` failed with that error under it. The harness of `records/` preloads a `clock_nanosleep` that makes the system call directly.
 - The runner fills the kernel cache first, and gives each concurrent case its own port range.
