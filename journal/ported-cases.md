@@ -54,7 +54,7 @@ Seed 4002 exits with 1, because 35% of its effects are refused and the limit is 
 | Case | Exit code | Reason |
 |---|---|---|
 | `k7_cancellation`, `k9_exclusive_or` | 1 | They are known issues, as before. `k9_product` now holds |
-| `restore_forgets_cohort_spending` | 1 | A refreshed cohort's `spent_rho` is 0.12453 before a restore and 0.125 after it, because the state drops charges that precede the offer. The ledger is right. It is an expected failure |
+| `restore_forgets_cohort_spending` | 1 | A refreshed cohort's `spent_rho` was 0.12453 before a restore and 0.125 after it, because the state dropped charges that precede the offer. It has since been [fixed](bugs/restore-forgets-cohort-spending.md) |
 | `history_changes_graph` | 2 | An earlier search pins the plan, so the two histories have different rosters |
 | `counts_released_after_withdrawal`, `addition_columns_identify_patient`, `addition_ids_reveal_equal_patients` | 2 | Small additions are no longer offered or charged one by one |
 | `reused_search_id_crashes_followers` | 2 | It waits for row-level answers, and an archived id can no longer be used again |

@@ -24,3 +24,5 @@ separates the useful ones. New rivals every night changed up to 24% of the marks
 - K43 did not reproduce: the restored tests in `tests/independence/test_pair_flags.py` pass, because the first set of a pair is its parents. No code clears the flag.
 
 **Tests.** `tests/discovery/test_rivals.py`.
+
+**Open with the family method.** K6's earlier seeds pass, but other networks still have reversals. One of them is an expected failure of `test_another_noise_draw_reverses_no_claim`.

@@ -23,3 +23,6 @@ The checks run once, after the row-level tests, and not in the replicates. Limit
 and effects of a threshold flag. A cause without a main effect is still missed (`tests/accuracy/test_known_errors.py`).
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.
+
+**Open with the family method.** Two expected failures in `tests/accuracy/test_known_errors.py` show cancellations. In `test_cause_that_a_derived_variable_cancels_is_not_separated`, sex is `separated` from death
+given age and creatinine, where its term in eGFR cancels its direct effect. In `test_bound_of_a_separation_covers_the_direct_effect`, `effect_upper` is 0.013 for a partial correlation of -0.34.

@@ -37,8 +37,7 @@ def test_edge_that_the_bias_of_logistic_risks_cancels_is_not_separated():
     assert get_status(search_case(Case(generate_columns, ""), SITES).graph, "drug", "death") != "separated"
 
 
-@pytest.mark.parametrize("is_declared", [True, False])
-def test_derived_variable_is_not_separated_from_its_effect_by_its_inputs(is_declared):
+def create_egfr_case(is_declared):
     def generate_columns(rng, row_count, site_index):
         age, male = rng.normal(60, 14, row_count), rng.random(row_count) < 0.5
         creatinine = np.exp(rng.normal(0.22 * male + 0.004 * (age - 85), 0.35))
@@ -48,7 +47,12 @@ def test_derived_variable_is_not_separated_from_its_effect_by_its_inputs(is_decl
         return {"age": age, "male": male, "creatinine": creatinine, "egfr": egfr, "death": death}
 
     derivations = (Derivation("egfr", ("age", "creatinine", "male")),) * is_declared
-    graph = search_case(Case(generate_columns, "", derivations=derivations), SITES).graph
+    return Case(generate_columns, "", derivations=derivations)
+
+
+@pytest.mark.parametrize("is_declared", [True, False])
+def test_derived_variable_is_not_separated_from_its_effect_by_its_inputs(is_declared):
+    graph = search_case(create_egfr_case(is_declared), SITES).graph
 
     assert get_status(graph, "egfr", "death") != "separated"
     assert get_status(graph, "creatinine", "death") != "adjacent"

@@ -12,7 +12,15 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from testbed.accuracy_cases import CASES, add_noise, hide_values
 from testbed.accuracy_harness import Case, find_errors, search_case
 from testbed.search.comparisons import compare_with_iod
-from tests.accuracy.test_clinical_shapes import EFFECTS, create_season_case, draw_binary, list_false_claims
+from tests.accuracy.test_clinical_shapes import (
+    EFFECTS,
+    SITES,
+    create_egfr_case,
+    create_season_case,
+    draw_binary,
+    get_status,
+    list_false_claims,
+)
 from tests.accuracy.test_omissions import (
     create_interaction_case,
     create_risk_score_case,
@@ -26,15 +34,38 @@ def mark_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_open("paths that nearly cancel imitate a collider in every replicate")
-def test_near_cancellation_gives_no_wrong_mark():
+def create_cancellation_case():
     def generate_columns(rng, row_count, site_index):
         a = rng.normal(size=row_count)
         b = add_noise(rng, 0.6 * a)
         return {"a": a, "b": b, "c": add_noise(rng, 0.7 * b - 0.418 * a)}
 
-    case = Case(generate_columns, "a>b b>c a>c")
+    return Case(generate_columns, "a>b b>c a>c")
+
+
+@mark_open("paths that nearly cancel imitate a collider in every replicate")
+def test_near_cancellation_gives_no_wrong_mark():
+    case = create_cancellation_case()
     assert list_false_claims(case, search_case(case, MEDIUM).graph) == {}
+
+
+@mark_open("effect_upper bounds the separating test's effect, in which the paths cancel")
+def test_bound_of_a_separation_covers_the_direct_effect():
+    """The partial correlation of a and c given b is -0.34."""
+    separations = search_case(create_cancellation_case(), MEDIUM).graph.separated
+    assert [item for item in separations if (item.x, item.y) == ("a", "c") and item.effect_upper < 0.3] == []
+
+
+@mark_open("given age and creatinine, the path through egfr cancels the direct effect of male")
+def test_cause_that_a_derived_variable_cancels_is_not_separated():
+    graph = search_case(create_egfr_case(is_declared=True), SITES, seed=501).graph
+    assert get_status(graph, "male", "death") != "separated"
+
+
+@mark_open("a family has no product of three causes")
+def test_discrete_network_has_no_false_edge():
+    case = CASES["random_tables_30_5"]
+    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
 @pytest.mark.parametrize(

@@ -20,11 +20,21 @@ def get_claims(graph):
 
 
 @pytest.mark.parametrize(
-    ("network_seed", "noise_seeds", "opposites"),
-    [(19, (0, 1), {"adjacent", "separated"}), (16, (0, 2), {"tail", "arrow"})],
+    ("kind", "network_seed", "noise_seeds", "opposites"),
+    [
+        ("linear", 19, (0, 1), {"adjacent", "separated"}),
+        ("linear", 16, (0, 2), {"tail", "arrow"}),
+        pytest.param(
+            "latent",
+            158,
+            (0, 1),
+            {"adjacent", "separated"},
+            marks=mark_open("v02 and v07 are adjacent in one draw and separated in the other"),
+        ),
+    ],
 )
-def test_another_noise_draw_reverses_no_claim(network_seed, noise_seeds, opposites):
-    case = create_random_network("linear", 15, network_seed)
+def test_another_noise_draw_reverses_no_claim(kind, network_seed, noise_seeds, opposites):
+    case = create_random_network(kind, 15, network_seed)
     dictionary, tables = build_study(case, (30_000, 20_000, 25_000), seed=1)
 
     first, second = (

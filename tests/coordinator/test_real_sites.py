@@ -7,9 +7,11 @@ from datetime import date
 import pytest
 
 from fedcausal.client import Client, SearchFailedError
+from fedcausal.effects.fit_messages import EffectRequest, FitRequest
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.privacy.prices import BudgetOptions
+from fedcausal.protocol.errors import InputError
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.roster_reference import run_roster_reference
 from fedcausal.simulation.synthetic.model import generate_model
@@ -190,6 +192,24 @@ def test_previous_exports_serve_until_every_site_has_refreshed(consortium):
     assert [site.waiting.has_waiting_refresh for site in waiting.site_records] == [True, False]
     roster = consortium.check_graph(refresh_site(second))
     assert roster.plan != consortium.check_graph(base).plan and not roster.earlier_plans
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=InputError,
+    reason="the records of a previous export are deleted",
+)
+def test_fit_can_start_while_the_graph_uses_a_previous_export(consortium):
+    client, (first, _) = consortium.client, consortium.sites
+    consortium.start_sites(refresh_interval=1)
+    client.run_search()
+    request = FitRequest((EffectRequest(*consortium.model.dictionary.names[:2]),))
+    client.estimate_fit(request)
+    set_date(refresh_date := date(2027, 4, 2))
+    consortium.refresh_site(first)
+    consortium.wait_for_sites(lambda site: site.name != first or site.waiting.sealed_on == refresh_date)
+    client.run_search()
+    client.estimate_fit(request)
 
 
 @pytest.mark.parametrize("lifetime_rho", [1.0, 0.625])

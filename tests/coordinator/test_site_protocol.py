@@ -14,6 +14,9 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
+from fedcausal.coordinator.state.commands.sites import MAX_UNOFFERED_COHORT_COUNT, AppendLedgerEntry
+from fedcausal.coordinator.state.machine import decode_state, encode_state
+from fedcausal.coordinator.state.records import LedgerSegment, SiteState, State
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery
@@ -154,17 +157,25 @@ def test_offer_with_an_invalid_price_of_fits_is_refused(create_site, field, pric
         site.send_message("PUT", messages.OFFER_PATH, replace(site.build_offer(), **{field: price}))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the state keeps no sum for a cohort before its offer"
-)
 def test_charge_before_the_offer_of_a_refresh_counts_for_its_cohort(cluster, create_site):
     site = create_site()
     site.send_offer()
     site.set_tables(create_table(1))
-    site.charge_answers(*compute_count_answer(site))
+    cohort_id, bodies = compute_count_answer(site)
+    site.charge_answers(cohort_id, bodies)
     site.send_offer()
     [budget] = get_site_status(cluster, site).budgets
-    assert budget.spent_rho > 0
+    assert budget.spent_rho == get_query_price(site.answerers[cohort_id].cohort, CountQuery()).rho > 0
+
+
+def test_state_keeps_the_charges_of_only_the_newest_unoffered_cohorts():
+    site = SiteState(public_key=b"key", next_cohort_number=1)
+    state = State("dictionary", {}, {"site": site}, {})
+    cohort_ids = [f"cohort {index}" for index in range(MAX_UNOFFERED_COHORT_COUNT + 5)]
+    charges = dict.fromkeys(cohort_ids, 0.001)
+    AppendLedgerEntry("site", b"key", "", "entry", LedgerSegment("digest", 1, 1), 0.001, charges).apply(state)
+    assert list(decode_state(encode_state(state)).sites["site"].unoffered_spending) == cohort_ids[5:]
+    assert MAX_UNOFFERED_COHORT_COUNT >= 2 * messages.MAX_COHORT_COUNT
 
 
 def test_submission_with_more_queries_than_a_batch_is_refused_before_they_are_decoded():

@@ -94,7 +94,7 @@ class SiteState(msgspec.Struct):
     # Both are set by a restore: the steward may have withdrawn, and the site may have spent more.
     is_offer_unconfirmed: bool = False
     is_ledger_unconfirmed: bool = False
-    # After a restore, the ledger arrives before the offer. By cohort id, until the cohort is offered.
+    # Charges that precede their cohort's first offer, by cohort id, in the order of the first charge.
     unoffered_spending: dict[str, CohortSpending] = {}
     # Changes with each offer. Empty until the site has sent one with `expected_tag`.
     offer_tag: str = ""

@@ -16,6 +16,9 @@ from fedcausal.coordinator.state.records import (
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 
+# Bounds the state, since some charged cohorts are never offered. An offer has at most 802 cohorts.
+MAX_UNOFFERED_COHORT_COUNT = 1024
+
 
 def _authorize_site(state: State, name: str, token_hash: str, public_key: bytes) -> SiteState:
     site = state.sites[name]
@@ -155,9 +158,14 @@ class AppendLedgerEntry(Command, frozen=True):
 
 
 def _find_spending(state: State, site: SiteState, cohort_id: str) -> CohortState | CohortSpending:
-    """The result is discarded for a cohort that has expired."""
+    """Before format 8, the result for an unoffered cohort is usually discarded."""
     if cohort_id in site.cohorts:
         return site.cohorts[cohort_id]
+    if state.format_version >= 8:
+        spending = site.unoffered_spending.setdefault(cohort_id, CohortSpending())
+        while len(site.unoffered_spending) > MAX_UNOFFERED_COHORT_COUNT:
+            del site.unoffered_spending[next(key for key in site.unoffered_spending if key != cohort_id)]
+        return spending
     # A site that is invited again after a restore also resends its ledger before it offers a cohort.
     is_new_site = site.next_cohort_number == 0 and state.format_version > 4
     if is_new_site or (site.is_ledger_unconfirmed and state.format_version > 3):
