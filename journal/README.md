@@ -104,6 +104,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
+| [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Which changed tests were as strict, and which were restored |
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |

@@ -15,3 +15,6 @@ in the tests; limits of 5 and 8 give a covering interval, or only the correlatio
 **An exposure at a limit** also had "too few records", found by an independent test of the clients, by a model. With the ridge, it gets a slope, or the correlation and a note on clipping.
 Of five such exposures, three get no slope for a numeric outcome: ties give a small scale, so a site clips their extreme values. Only other features at the sites could keep those. Subtracting the limit in the export avoids it.
 An exposure that the covariates fix is now refused with that cause (`test_exposure_that_is_mostly_at_a_limit_is_refused_for_its_clipping` and the next test).
+
+**Open since release 0.8.0.** At a limit of 8, three of four seeds exceed the permitted error of 0.05, and one of their intervals misses: 0.11 (0.05 to 0.18) for a true 0.23.
+They are expected failures of `test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped`.

@@ -137,13 +137,23 @@ def test_season_in_20_years_of_data_gives_no_false_claim(seed):
     assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
-def test_mediator_that_is_too_sparse_to_release_is_published_as_hidden():
+def create_sparse_mediator_case():
     def generate_columns(rng, row_count, site_index):
         a = rng.normal(size=row_count)
         b = add_noise(rng, 0.6 * a)
         return {"a": a, "b": hide_values(b, rng.random(row_count) < 0.9995), "c": add_noise(rng, 0.7 * b)}
 
-    case = Case(generate_columns, "a>b b>c")
+    return Case(generate_columns, "a>b b>c")
+
+
+@mark_open("no site releases a covariance of the mediator, so it acts as a hidden variable")
+def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():
+    case = create_sparse_mediator_case()
+    assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
+
+
+def test_mediator_that_is_too_sparse_to_release_is_published_as_hidden():
+    case = create_sparse_mediator_case()
     graph = search_case(case, MEDIUM).graph
 
     assert "Variables without any test, which count as hidden: b." in graph.notes

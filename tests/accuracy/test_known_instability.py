@@ -46,15 +46,18 @@ def test_another_noise_draw_reverses_no_claim(kind, network_seed, noise_seeds, o
 
 
 @cache
-def compute_marks_around_addition(network_seed):
+def compute_marks_around_addition(network_seed, has_new_plan=False):
     """Return the (end, mark) pairs other than circles, before and after the site grows by a quarter."""
     case = create_random_network("linear", 15, network_seed)
     dictionary, tables = build_study(case, (100_000, 25_000), seed=1)
     first, added = tables.values()
     sites, grown = (PooledSites(dictionary, {"site": first}, 0, thread_count=1) for _ in range(2))
     grown.add_cohort("site", added)
-    # An addition answers the committed plan.
-    graphs = run_reference(sites).graph, search_with_plan(grown, sites)
+    # An addition answers the committed plan, until most sites have new exports.
+    graphs = (
+        run_reference(sites).graph,
+        run_reference(grown).graph if has_new_plan else search_with_plan(grown, sites),
+    )
     return [{item for item in get_marks(graph.edges).items() if item[1] != "circle"} for graph in graphs]
 
 
@@ -77,3 +80,15 @@ def test_addition_from_the_same_model_changes_at_most_an_eighth_of_marks_and_rev
     before, after = compute_marks_around_addition(network_seed)
     assert len(before) >= 10 and len(before ^ after) <= len(before) / 8
     assert dict(before - after).keys().isdisjoint(dict(after))
+
+
+MARK_NEW_PLAN = mark_open("a new plan moves two or three marks across the threshold of publication")
+
+
+@pytest.mark.parametrize(
+    "network_seed",
+    [pytest.param(seed, marks=[MARK_NEW_PLAN] * (seed in (12, 15, 16, 17))) for seed in range(11, 23)],
+)
+def test_addition_with_a_new_plan_changes_at_most_one_percent_of_marks(network_seed):
+    before, after = compute_marks_around_addition(network_seed, has_new_plan=True)
+    assert len(before ^ after) <= 0.01 * len(before)

@@ -31,6 +31,9 @@ def test_output_is_the_true_pag():
     assert all(totals[f"R{number}"] for number in range(11))
 
 
+FALSE_ADJACENCY_SEEDS = 138, 147
+
+
 def test_output_is_the_true_pag_with_13_possible_parents():
     assert compare_with_true_pag(106_408)["wrong_graphs"] == 0
 
@@ -59,10 +62,12 @@ def test_overlap_gives_no_wrong_mark_and_no_wrong_separation():
 
 
 def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
-    totals = sum((compare_with_iod(seed, 5) for seed in range(200)), Counter())
+    counts = [compare_with_iod(seed, 5) for seed in range(200)]
+    totals = sum(counts, Counter())
     assert totals["common_marks_found"] >= 0.95 * totals["common_marks"] > 0
     assert totals["lists_without_the_true_pag"] == totals["marks_not_common"] == 0
     assert totals["false_adjacent"] <= 3
+    assert {seed for seed, count in enumerate(counts) if count["false_adjacent"]} <= {*FALSE_ADJACENCY_SEEDS}
 
 
 @pytest.mark.xfail(
@@ -70,7 +75,7 @@ def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
     raises=AssertionError,
     reason="the check for unobserved separators is a heuristic bound",
 )
-@pytest.mark.parametrize("seed", [138, 147])
+@pytest.mark.parametrize("seed", FALSE_ADJACENCY_SEEDS)
 def test_separator_that_no_site_holds_leaves_no_false_adjacency(seed):
     assert compare_with_iod(seed, 5)["false_adjacent"] == 0
 

@@ -7,7 +7,7 @@ import pytest
 
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Subgroup
-from tests.support.effect_studies import ROW_COUNT, EffectStudy, check_estimate, create_study, draw_binary
+from tests.support.effect_studies import ROW_COUNT, EffectStudy, check_effect, create_study, draw_binary
 
 EXPECTED = {("steroid", "death"): -0.4, ("steroid", "days"): -0.15, ("dose", "death"): 0.3}
 
@@ -64,7 +64,7 @@ def test_adjusted_effect_is_that_in_the_subgroup(pair, declared_ends):
     study = create_icu_study([pair[end] for end in declared_ends], ("empty", "zeros", "values", "values"))
     effect = estimate_effect(study, *pair)
     assert effect.title.endswith("where icu is 1") and len(effect.sites) == 4
-    check_estimate(effect, EXPECTED[pair], max_error=0.04, max_margin=0.08)
+    check_effect(effect, EXPECTED[pair], max_error=0.04, max_margin=0.08)
 
 
 @pytest.mark.parametrize("names", [["dose"], ["days"], ["dose", "days"]])
@@ -75,7 +75,7 @@ def test_unadjusted_effect_does_not_depend_on_the_values_outside(names):
     ]
     for effect in effects:
         assert effect.title.endswith("where icu is 1")
-        check_estimate(effect, 0, max_error=0.01, max_margin=0.03)
+        check_effect(effect, 0, max_error=0.01, max_margin=0.03)
 
 
 @pytest.mark.parametrize("names", [["steroid"], ["death"], ["steroid", "death"]])
@@ -86,7 +86,7 @@ def test_unadjusted_odds_ratio_is_that_in_the_subgroup(names):
         return {"icu": icu, "steroid": steroid, "death": death}
 
     study = create_study(draw_columns, [Subgroup(name, "icu", ("1",)) for name in names])
-    check_estimate(
+    check_effect(
         study.estimate_effects("steroid", "death")[-1], math.log(0.7), max_error=0.05, max_margin=0.1
     )
 
@@ -96,13 +96,13 @@ def test_unadjusted_odds_ratio_is_that_in_the_subgroup(names):
 def test_records_with_an_empty_selector_are_not_used(name, selector_kind):
     effect = estimate_effect(create_icu_study([name], ["zeros"] * 4, selector_kind), "steroid", "death")
     assert "where icu is 1" in effect.title and len(effect.sites) == 4
-    check_estimate(effect, -0.4, max_error=0.05, max_margin=0.12)
+    check_effect(effect, -0.4, max_error=0.05, max_margin=0.12)
 
 
 @pytest.mark.parametrize(("icu_log_odds", "max_margin"), [(-3, 0.3), (4, 0.05)])
 def test_small_subgroup_and_small_complement(icu_log_odds, max_margin):
     study = create_icu_study(["steroid"], ["values"] * 4, icu_log_odds=icu_log_odds)
-    check_estimate(estimate_effect(study, "steroid", "death"), -0.4, max_margin / 2, max_margin)
+    check_effect(estimate_effect(study, "steroid", "death"), -0.4, max_margin / 2, max_margin)
 
 
 @pytest.mark.parametrize("given", [[], ["severity"]])
@@ -128,4 +128,4 @@ def test_title_names_no_subgroup_if_no_site_has_the_selector():
     }
     effect = estimate_effect(EffectStudy(study.roster.dictionary, tables, 1), "steroid", "days")
     assert "where" not in effect.title
-    check_estimate(effect, -0.15, max_error=0.03, max_margin=0.1)
+    check_effect(effect, -0.15, max_error=0.03, max_margin=0.1)

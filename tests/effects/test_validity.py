@@ -444,8 +444,30 @@ def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit(limit, see
     check_effect(effect, expected, max_error=0.15 * expected, max_margin=0.9 * expected)
 
 
+CLIPPING_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the noise on the outer quantiles decides the estimate"
+)
+
+
+@pytest.mark.parametrize(
+    ("limit", "seed"),
+    [
+        *((5, seed) for seed in (1, 2, 3, 4)),
+        *(pytest.param(8, seed, marks=CLIPPING_XFAIL) for seed in (1, 2, 3)),
+        (8, 4),
+    ],
+)
+def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit, seed):
+    effect, expected = estimate_troponin_effect(limit, seed)
+    if effect.measure == "slope":
+        check_effect(effect, expected, max_error=0.05, max_margin=0.4)
+    else:
+        assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
+
+
 @pytest.mark.parametrize("limit", [5, 8])
-def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit):
+def test_mostly_clipped_outcome_has_a_small_median_error_over_ten_seeds(limit):
+    """Bounds the expected failures that have `CLIPPING_XFAIL`."""
     errors, margins = [], []
     for effect, expected in (estimate_troponin_effect(limit, seed) for seed in range(1, 11)):
         if effect.measure == "slope":
@@ -453,7 +475,6 @@ def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit
             margins.append(effect.combined.upper - effect.combined.estimate)
         else:
             assert "extreme values of troponin" in effect.sentence and effect.combined.lower > 0
-    # The noise on the outer quantiles decides a single estimate, so the limits are on all of them.
     assert np.greater(errors, margins).sum() <= 1
     assert not errors or (np.median(errors) < 0.05 and np.median(margins) < 0.4)
 

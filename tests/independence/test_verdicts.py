@@ -186,11 +186,23 @@ def test_rare_condition_is_found():
     assert study.summarize_test("condition", "z").verdict == "dependent"
 
 
-def test_conditioner_at_a_small_site_alone_removes_no_edge():
+def create_small_conditioner_study():
+    """x has an effect of 0.02 on y, and only the site with 4,000 records holds z."""
     rng = np.random.default_rng(12)
     sites = [sample_fork(rng, row_count, slope=0.0, effect=0.02) for row_count in (300_000, 4000)]
     del sites[0]["z"]
-    study = Study(sites)
+    return Study(sites)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the verdict ignores the effect that the other site shows"
+)
+def test_conditioner_at_a_small_site_alone_is_inconclusive():
+    assert create_small_conditioner_study().summarize_test("x", "y", "z").verdict == "inconclusive"
+
+
+def test_conditioner_at_a_small_site_alone_removes_no_edge():
+    study = create_small_conditioner_study()
 
     assert study.summarize_test("x", "y").verdict == "dependent"
     assert study.summarize_test("x", "y", "z").effect_upper > 0.02

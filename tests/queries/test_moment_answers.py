@@ -176,7 +176,7 @@ def test_features_leave_no_partial_correlation_given_a_nearly_deterministic_pare
 def test_missing_values_that_fail_the_gate_have_no_sum_of_their_own():
     rng = np.random.default_rng(8)
     columns = sample_fork(rng, 20_000)
-    columns["x"][:200], columns["y"][150:350] = np.nan, np.nan
+    columns["x"][:150], columns["y"][100:250] = np.nan, np.nan
     dictionary = infer_dictionary([columns])
 
     _, answers = answer_queries(
@@ -187,7 +187,7 @@ def test_missing_values_that_fail_the_gate_have_no_sum_of_their_own():
     assert answer["mask_kinds"].tolist() == [OBSERVED_MASK, OBSERVED_MASK, NO_MASK]
     rows = [0, *np.cumsum(answer["feature_counts"][:2].astype(int) + 1)]
     gram = unpack_gram(answer)
-    expected = [[0, 200, 200], [200, 200, 350], [200, 350, 200]]
+    expected = [[0, 150, 150], [150, 150, 250], [150, 250, 150]]
     np.testing.assert_allclose(gram[0, 0] - gram[np.ix_(rows, rows)], expected, atol=3)
 
 

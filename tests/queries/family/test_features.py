@@ -43,15 +43,14 @@ def test_season_features_remove_a_shared_season_of_20_years():
 
 
 def test_noise_on_the_moments_of_common_variables_falls_with_the_root_of_rho():
-    """With fewer variables, a pair's noise is soon that of the floor."""
     generator = np.random.default_rng(0)
     columns = {
         f"v{index:02}": generator.random(100_000) < share
-        for index, share in enumerate(np.geomspace(0.01, 0.5, 60))
+        for index, share in enumerate(np.geomspace(0.01, 0.5, 30))
     }
     dictionary, table = create_binary_dictionary(columns), create_table(columns)
 
-    low, high = (measure_moment_noise(dictionary, table, rho)[0] for rho in (0.125, 0.5))
+    low, high = (measure_moment_noise(dictionary, table, rho)[0] for rho in (0.03125, 0.125))
     assert low / high > 1.8
 
 
