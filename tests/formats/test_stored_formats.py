@@ -79,6 +79,8 @@ def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(t
         charges = {name: list_charges(node.directory) for name, node in cluster.sites.items()}
         assert all(len(site_charges) >= 3 for site_charges in charges.values())
         with cluster, Client(cluster.read_credential(), retry_timeout=300) as client:
+            # Until the replicas have a quorum, they serve the graph with its statistics concealed.
+            wait_until(lambda client=client: not client.get_graph(SEARCH_ID).possibly_not_latest)
             assert client.get_graph(SEARCH_ID).document == graph
             summaries = [edge.weakest_test for edge in graph.edges if edge.weakest_test]
             keys = [summary.key for summary in summaries]
