@@ -12,7 +12,7 @@ from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.simulation.local_cluster import reserve_port
-from tests.effects.test_cluster_fits import write_study
+from tests.support.drug_study import write_study
 from tests.support.manual import PAGES, Terminal, list_blocks, list_commands, read_page, wait_until
 
 TESTED_PAGES = {
