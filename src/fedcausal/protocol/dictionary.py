@@ -14,6 +14,7 @@ VariableType = Literal["continuous", "binary", "ordinal", "categorical"]
 MAX_VARIABLE_COUNT = 2000
 MAX_LEVEL_COUNT = 200
 MAX_TIER_NUMBER = 1_000_000
+MAX_UNIT_LENGTH, MAX_DESCRIPTION_LENGTH = 200, 4000
 MIN_HORIZON, MAX_HORIZON = 0.001, 1e6
 
 
@@ -64,6 +65,14 @@ class FollowUp(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     horizon: float
 
 
+class Annotation(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The unit and meaning of `name`. No answer, cohort id or approval depends on them."""
+
+    name: str
+    unit: str = ""
+    description: str = ""
+
+
 # Without `omit_defaults`, a new field would change the version of every stored roster.
 class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     """Variables sorted by name, so that no result depends on the order of rows in variables.csv.
@@ -81,6 +90,7 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     counts: tuple[str, ...] = ()
     # Continuous variables that an export holds as dates. Their values are days since 1970-01-01.
     dates: tuple[str, ...] = ()
+    annotations: tuple[Annotation, ...] = ()
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]
@@ -90,6 +100,8 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             _check_declarations(self)
         if self.follow_ups or self.counts or self.dates:
             _check_types(self)
+        if self.annotations:
+            _check_annotations(self)
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -121,6 +133,10 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     def get_follow_up(self, name: str) -> FollowUp | None:
         return next((follow_up for follow_up in self.follow_ups if follow_up.name == name), None)
 
+    def get_annotation(self, name: str) -> Annotation:
+        """Its `unit` and `description` are empty if the dictionary has none."""
+        return next((item for item in self.annotations if item.name == name), Annotation(name))
+
     def list_time_names(self, variable_names: Collection[str]) -> list[str]:
         """Return the columns of follow-up time that `variable_names` need, ascending."""
         return sorted({item.time for item in self.follow_ups if item.name in variable_names})
@@ -147,6 +163,7 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             follow_ups=(item for item in self.follow_ups if item.name in kept),
             counts=kept.intersection(self.counts),
             dates=kept.intersection(self.dates),
+            annotations=(item for item in self.annotations if item.name in kept),
         )
 
     def group_tiers(self) -> dict[int, list[str]]:
@@ -216,6 +233,21 @@ def _check_types(dictionary: Dictionary) -> None:
             )
 
 
+def _check_annotations(dictionary: Dictionary) -> None:
+    names = [item.name for item in dictionary.annotations]
+    if names != sorted(set(names).intersection(dictionary.names)):
+        raise ValueError("annotations must name distinct variables, in ascending order")
+    for item in dictionary.annotations:
+        for column, text, limit in (
+            ("unit", item.unit, MAX_UNIT_LENGTH),
+            ("description", item.description, MAX_DESCRIPTION_LENGTH),
+        ):
+            if len(text) > limit:
+                raise ValueError(
+                    f"the {column} of {item.name!r} has {len(text)} characters; the limit is {limit}"
+                )
+
+
 def _check_tiers(tiers: Iterable[Tier], causes: dict[str, list[str]]) -> None:
     """Refuse a tier before that of a declared ancestor. The keys of `causes` are in topological order."""
     tiers_by_name = {tier.name: tier for tier in tiers}
@@ -244,6 +276,7 @@ def build_dictionary(
     follow_ups: Iterable[FollowUp] = (),
     counts: Iterable[str] = (),
     dates: Iterable[str] = (),
+    annotations: Iterable[Annotation] = (),
 ) -> Dictionary:
     return Dictionary(
         tuple(sorted(variables, key=lambda variable: variable.name)),
@@ -253,4 +286,5 @@ def build_dictionary(
         tuple(sorted(follow_ups, key=lambda follow_up: follow_up.name)),
         tuple(sorted(counts)),
         tuple(sorted(dates)),
+        tuple(sorted(annotations, key=lambda annotation: annotation.name)),
     )

@@ -14,6 +14,7 @@ from fedcausal.protocol.dictionary import (
     MAX_LEVEL_COUNT,
     MAX_TIER_NUMBER,
     MAX_VARIABLE_COUNT,
+    Annotation,
     Derivation,
     Dictionary,
     Subgroup,
@@ -50,6 +51,7 @@ _MAX_FILE_SIZE = 16 << 20
 _HEADER = ("name", "type", "levels", "lower", "upper")
 _DECLARATION_COLUMNS = ("derived_from", "applies_if", "tier")
 _FOLLOW_UP_COLUMNS = ("time", "horizon")
+_ANNOTATION_COLUMNS = ("unit", "description")
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
 _MIN_COLUMN_SIMILARITY = 0.62
@@ -103,6 +105,7 @@ def read_dictionary(path: Path) -> Dictionary:
             follow_ups=types.follow_ups,
             counts=types.counts,
             dates=types.dates,
+            annotations=filter(None, map(_parse_annotation, variables.values(), rows.values())),
         )
     except ValueError as error:
         raise InputError(f"{path}: {error}") from error
@@ -292,6 +295,12 @@ def _parse_subgroup(name: str, text: str, variables: Mapping[str, Variable]) -> 
     return Subgroup(name, selector.name, tuple(level for level in selector.levels if level in selected))
 
 
+def _parse_annotation(variable: Variable, row: Mapping[str, str]) -> Annotation | None:
+    cells = (_unescape_cell(" ".join(row.get(column, "").split())) for column in _ANNOTATION_COLUMNS)
+    unit, description = ("" if is_blank(cell) else cell for cell in cells)
+    return Annotation(variable.name, unit, description) if unit or description else None
+
+
 def _parse_tier(name: str, text: str) -> Tier:
     # pandas writes an integer column with empty cells as floats.
     match = re.fullmatch(r"([0-9]{1,7})([.,]00?)?", text)
@@ -325,6 +334,9 @@ def format_dictionary(dictionary: Dictionary) -> str:
     if dictionary.follow_ups:
         columns["time"] = {entry.name: entry.time for entry in dictionary.follow_ups}
         columns["horizon"] = {entry.name: _format_number(entry.horizon) for entry in dictionary.follow_ups}
+    if dictionary.annotations:
+        columns["unit"] = {entry.name: entry.unit for entry in dictionary.annotations}
+        columns["description"] = {entry.name: entry.description for entry in dictionary.annotations}
     writer.writerow([*_HEADER, *columns])
     for variable in dictionary.variables:
         levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)

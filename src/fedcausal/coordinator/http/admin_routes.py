@@ -176,8 +176,10 @@ async def confirm_consent(context: Context) -> None:
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)
     _require_write_order(context.state)
-    if dictionary.tiers and not context.state.is_upgraded:
-        raise UnavailableError("the replicas are being upgraded; set the tiers when all run one release")
+    if (dictionary.tiers or dictionary.annotations) and not context.state.is_upgraded:
+        raise UnavailableError(
+            "the replicas are being upgraded; set the tiers, units and descriptions when all run one release"
+        )
     async with context.node.services.settings_lock:
         if not context.is_applied:
             current = await context.node.store.read_dictionary(context.state.dictionary_digest)

@@ -170,6 +170,7 @@ def _list_entries(dictionary: Dictionary) -> set[tuple[str, object]]:
         dictionary.subgroups,
         dictionary.tiers,
         dictionary.follow_ups,
+        dictionary.annotations,
     )
     kinds = {"count": dictionary.counts, "date": dictionary.dates}
     entries: set[tuple[str, object]] = {(name, kind) for kind, names in kinds.items() for name in names}
