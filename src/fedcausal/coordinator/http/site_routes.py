@@ -32,8 +32,8 @@ async def watch_leader(context: Context, watch: messages.LeaderWatch) -> message
 @router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM)
 async def get_study(context: Context) -> messages.Study:
     dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
-    # No site uses the tiers, and a site of release 0.6.0 cannot decode them.
-    return messages.Study(replace(dictionary, tiers=()))
+    # No site uses the tiers or the annotations, and a site of an earlier release cannot decode them.
+    return messages.Study(replace(dictionary, tiers=(), annotations=()))
 
 
 @router.serve(
