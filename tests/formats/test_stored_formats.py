@@ -39,6 +39,7 @@ EARLIER_COMMITS = {
     "0.5.0": "7fe1edd",
     "0.6.0": "4c0182a",
     "0.7.0": "82b404f",
+    "0.8.0": "23f69ef",
 }
 RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
 

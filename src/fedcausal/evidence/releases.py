@@ -12,6 +12,7 @@ _RELEASES = {
     5: "commit 7fe1edd",
     6: "commit 4c0182a",
     7: "commit 82b404f",
+    8: "commit 23f69ef",
 }
 
 

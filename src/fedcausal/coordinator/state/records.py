@@ -16,8 +16,8 @@ from fedcausal.protocol.settings import SearchSettings, Thresholds
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
 # It also rises with the version of tests or graphs, which a replica of the previous release cannot serve.
-STATE_FORMAT_VERSION = 8
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8)
+STATE_FORMAT_VERSION = 9
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8, 9)
 
 
 class Identity(msgspec.Struct):
