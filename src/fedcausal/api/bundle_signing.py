@@ -58,7 +58,7 @@ def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement)
 
 
 def sign_cohort(signing_key: bytes, site: str, cohort: Cohort, dictionary: Dictionary) -> bytes:
-    """Sign what the cohort's answers mean: its noise plan, and the definitions of its variables."""
+    """Sign what the cohort's answers mean: its noise plan, its variables' definitions and its extraction."""
     return credentials.sign_content(signing_key, _encode_signed_cohort(site, cohort, dictionary))
 
 
@@ -75,7 +75,8 @@ def _encode_signed_cohort(site: str, cohort: Cohort, dictionary: Dictionary) -> 
     # Only a cohort under epochs has a `floor_share`, and answers that depend on declarations.
     has_declarations = cohort.noise_plan.floor_share is not UNSET
     definitions = dictionary.select_definitions(cohort.variable_names) if has_declarations else variables
-    return encode_canonical(["fedcausal cohort", site, cohort.cohort_id, definitions, cohort.noise_plan])
+    content = ["fedcausal cohort", site, cohort.cohort_id, definitions, cohort.noise_plan]
+    return encode_canonical([*content, *filter(None, [cohort.extraction])])
 
 
 def _encode_signed_key(public_key: bytes, revocations: Revocations | None) -> bytes:

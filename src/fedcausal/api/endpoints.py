@@ -46,6 +46,7 @@ SiteStateName = Literal[
     "withdrawn",
     "revoked",
     "other_release",
+    "other_study_file",
     "unconfirmed",
     "needs_recovery",
 ]
@@ -217,7 +218,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     ledger_entry_count: int = 0
     # The cohorts that its offer signs, also those of the previous export. Empty before release 0.4.0.
     signed_cohort_ids: tuple[str, ...] = ()
-    # Why the state is unconfirmed, other_release or needs_recovery, and what ends it.
+    # Why the state is unconfirmed, other_release, other_study_file or needs_recovery, and what ends it.
     detail: str = ""
 
 

@@ -29,6 +29,7 @@ from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
 from fedcausal.transport.credentials import verify_signature
@@ -148,6 +149,8 @@ class OfferedExport(msgspec.Struct, frozen=True):
         return self.definitions.variables
 
     def is_defined_by(self, dictionary: Dictionary) -> bool:
+        if any(find_study_mismatch(dictionary.study_digest, item.extraction) for item in self.cohorts):
+            return False
         names = self.definitions.names
         return (
             set(names).issubset(dictionary.names) and dictionary.select_definitions(names) == self.definitions

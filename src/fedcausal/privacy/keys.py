@@ -3,9 +3,12 @@
 import hmac
 from collections.abc import Sequence
 
+from msgspec import UNSET, UnsetType
+
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
 
 SECRET_BYTE_COUNT = 32
@@ -30,11 +33,13 @@ class SiteKeys:
         dictionary: Dictionary,
         variable_names: Sequence[str],
         noise_plan: NoisePlan,
+        extraction: Extraction | UnsetType = UNSET,
     ) -> Cohort:
         """The id covers every input of an answer but the query, so an id and a query name one answer."""
         definitions = dictionary.select_definitions(variable_names)
-        key = self._derive_key("cohort", content_digest, definitions, noise_plan, ANSWER_CODE_VERSION)
-        return Cohort(key[:16].hex(), definitions.names, noise_plan)
+        context = (content_digest, definitions, noise_plan, ANSWER_CODE_VERSION, *filter(None, [extraction]))
+        key = self._derive_key("cohort", *context)
+        return Cohort(key[:16].hex(), definitions.names, noise_plan, extraction=extraction)
 
     def derive_noise_key(self, cohort_id: str, query_id: str) -> bytes:
         return self._derive_key("noise", cohort_id, query_id)

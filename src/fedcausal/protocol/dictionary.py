@@ -3,7 +3,7 @@
 import graphlib
 from collections.abc import Collection, Iterable
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -91,6 +91,8 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     # Continuous variables that an export holds as dates. Their values are days since 1970-01-01.
     dates: tuple[str, ...] = ()
     annotations: tuple[Annotation, ...] = ()
+    # Of the OMOP study file that every export must come from. Empty if the study has none.
+    study_digest: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z")] = ""
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]

@@ -11,6 +11,7 @@ from msgspec import UNSET, Meta, UnsetType
 from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
+from fedcausal.protocol.extraction import Extraction
 
 # Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
@@ -35,7 +36,12 @@ class NoisePlan(msgspec.Struct, frozen=True):
         return Price(self.search_rho, floor_share)
 
 
-class Cohort(msgspec.Struct, frozen=True):
+class _CohortOrigin(msgspec.Struct, frozen=True, kw_only=True):
+    # Only for an export from an OMOP study file. The cohort id and the site's signature cover it.
+    extraction: Extraction | UnsetType = UNSET
+
+
+class Cohort(_CohortOrigin, frozen=True):
     """A frozen set of patients, disjoint from the site's other cohorts. A stratum in every test."""
 
     # A keyed hash of the content.

@@ -15,7 +15,7 @@ from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
 from fedcausal.coordinator.searches.estimate import estimate_site_costs, summarize_estimate
-from fedcausal.coordinator.sites.exclusions import find_offer_exclusion
+from fedcausal.coordinator.sites.exclusions import find_offer_exclusion, find_study_exclusion
 from fedcausal.coordinator.state.commands import searches as commands
 from fedcausal.coordinator.state.official_settings import get_official_settings, list_official_differences
 from fedcausal.coordinator.state.records import SearchRecord, State
@@ -240,11 +240,12 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
     if site.offer:
         offer = await context.node.store.read_offer(site.offer.digest)
         cohorts = {cohort.cohort_id: site.cohorts[cohort.cohort_id] for cohort in offer.cohorts}
-        exclusion = find_offer_exclusion(name, site, offer)
+        dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
+        exclusion = find_offer_exclusion(name, site, offer) or find_study_exclusion(name, offer, dictionary)
         status = replace(
             status,
             detail=exclusion.detail if exclusion and context.state.counts_in_quorum(name) else "",
-            state=await _classify_site(context, name, offer),
+            state=await _classify_site(context, name, offer, dictionary),
             cohorts=offer.cohorts,
             waiting=WaitingRecords(has_waiting_refresh=offer.has_waiting_refresh, sealed_on=offer.sealed_on),
             noisy_record_count=sum(cohort.noisy_record_count or 0 for cohort in cohorts.values()) or None,
@@ -255,7 +256,9 @@ async def _describe_site(context: Context, name: str) -> api.SiteStatus:
     return replace(status, state="revoked") if context.state.is_revoked(name) else status
 
 
-async def _classify_site(context: Context, name: str, offer: Offer) -> api.SiteStateName:
+async def _classify_site(
+    context: Context, name: str, offer: Offer, dictionary: Dictionary
+) -> api.SiteStateName:
     site = context.state.sites[name]
     if site.is_offer_unconfirmed and context.state.counts_in_quorum(name):
         return "unconfirmed"
@@ -265,6 +268,8 @@ async def _classify_site(context: Context, name: str, offer: Offer) -> api.SiteS
         return "unconfirmed"
     if offer.answer_code_version != ANSWER_CODE_VERSION:
         return "other_release"
+    if find_study_exclusion(name, offer, dictionary):
+        return "other_study_file"
     if not await context.node.store.has_approved(offer, context.state.dictionary_digest):
         return "not_approved"
     return "online" if site.is_online else "offline"

@@ -14,6 +14,7 @@ _REMEDIES = {
     "withdrawn": "until the steward runs `fedcausal site approve`; a new search does not count the site",
     "revoked": "until the site enrols with a new token; a new search does not count the site",
     "other_release": "until the site and the replicas run the same release",
+    "other_study_file": "until the steward freezes an export from the current study file",
     "unconfirmed": "until the site connects",
     "needs_recovery": "until the steward has recovered the site",
     "spending_unconfirmed": "until the steward runs `fedcausal site confirm-spending`",

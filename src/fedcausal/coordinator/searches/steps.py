@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary_digest
 from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
+from fedcausal.coordinator.sites.exclusions import find_study_exclusion
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import PLAN_ROUNDS, get_epoch, get_epoch_start
 from fedcausal.protocol.plans import build_roster, is_complete, start_plan
@@ -104,7 +105,9 @@ class _Collection:
         candidates, exclusions = {}, {}
         for name, site in sorted(self._sites.items()):
             permitted = [item for item in site.offer.exports if item.is_defined_by(self._dictionary)]
-            if digest not in site.offer.dictionary_digests or not permitted:
+            if not permitted and (exclusion := find_study_exclusion(name, site.offer, self._dictionary)):
+                exclusions[name] = exclusion
+            elif digest not in site.offer.dictionary_digests or not permitted:
                 detail = "the steward has not approved the current dictionary"
                 exclusions[name] = ExcludedSite(name, "not_approved", detail)
             elif site.gated_cohort_ids and not self._list_usable_cohorts(name, permitted[0]):
@@ -212,5 +215,10 @@ class _Collection:
         record_count = self._sites[name].record_counts[cohort.cohort_id]
         assert record_count is not None
         return RosterCohort(
-            cohort.cohort_id, cohort.variable_names, cohort.noise_plan, record_count, query_ids
+            cohort.cohort_id,
+            cohort.variable_names,
+            cohort.noise_plan,
+            record_count,
+            query_ids,
+            extraction=cohort.extraction,
         )

@@ -33,6 +33,8 @@ async def assess_stored_sites(
 
 def is_equivalent(first: Dictionary, second: Dictionary) -> bool:
     """Return whether the approvals and exports under one dictionary also hold under the other."""
+    if first.study_digest != second.study_digest:
+        return False
     return compute_dictionary_digest(first) == compute_dictionary_digest(second) and (
         first.select_definitions(first.names) == second.select_definitions(second.names)
     )

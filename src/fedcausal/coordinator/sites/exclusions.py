@@ -3,6 +3,8 @@
 from fedcausal.api.site_messages import RECOVERY_DETAILS, Offer, describe_version_mismatch
 from fedcausal.coordinator.state.records import SiteState, State
 from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, Roster, RosterSite
 
 
@@ -63,6 +65,14 @@ def find_recovery_exclusion(name: str, offer: Offer) -> ExcludedSite | None:
     if offer.recovery_reason is None:
         return None
     return ExcludedSite(name, "needs_recovery", RECOVERY_DETAILS[offer.recovery_reason])
+
+
+def find_study_exclusion(name: str, offer: Offer, dictionary: Dictionary) -> ExcludedSite | None:
+    for cohort in offer.cohorts:
+        if mismatch := find_study_mismatch(dictionary.study_digest, cohort.extraction):
+            remedy = "the steward runs `fedcausal site snapshot` with that file and --omop"
+            return ExcludedSite(name, "other_study_file", f"{mismatch}; {remedy}")
+    return None
 
 
 def find_offer_exclusion(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:

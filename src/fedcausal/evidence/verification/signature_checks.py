@@ -13,6 +13,7 @@ from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedA
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
@@ -70,6 +71,8 @@ def _find_cohort_problem(
         return f"the variables of {name} are not distinct, ascending and in the dictionary"
     if key and key.signature and not verify_cohort(key.public_key, key.signature, site, cohort, dictionary):
         return f"the site signed other variables, or another noise plan, for {name}"
+    if mismatch := find_study_mismatch(dictionary.study_digest, cohort.extraction):
+        return f"{name}: {mismatch}"
     if replace(cohort, query_ids=first.query_ids) != first:
         return f"the roster and its plan describe {name} differently"
     if not roster.plan_rounds.keys() >= set(cohort.query_ids):

@@ -8,18 +8,22 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
+from msgspec import UNSET, UnsetType
+
 from fedcausal.ingest.mapping.mapping_file import SiteMapping
 from fedcausal.ingest.sources.part import Part
+from fedcausal.protocol.extraction import Extraction
 
 
 @dataclass(frozen=True)
 class Provenance:
-    """Where the records came from. It stays at the site."""
+    """Where the records came from. Only `extraction` leaves the site."""
 
     # Stored with the cohort, such as an absolute path or the name of a view. It must hold no credential.
     location: str | None = None
     # The Unix time at which the records were written or queried. It tells a new empty export from a repeat.
     modified_at: float | None = None
+    extraction: Extraction | UnsetType = UNSET
 
 
 class RecordSource(Protocol):

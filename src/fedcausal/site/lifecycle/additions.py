@@ -39,8 +39,8 @@ _WAITING_SUM_MARGIN = 2
 
 def derive_cohort_id(keys: SiteKeys, export: Export, content_digest: str, price: Price) -> str:
     plan = NoisePlan(price.rho, export.min_record_count, price.floor_share)
-    cohort = keys.describe_cohort(content_digest, export.snapshot.dictionary, export.variable_names, plan)
-    return cohort.cohort_id
+    dictionary, extraction = export.snapshot.dictionary, export.snapshot.extraction
+    return keys.describe_cohort(content_digest, dictionary, export.variable_names, plan, extraction).cohort_id
 
 
 def draw_noisy_count(noise_key: bytes, row_count: int, rho: float) -> int:

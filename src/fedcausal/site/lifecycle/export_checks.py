@@ -143,7 +143,7 @@ def keep_additions(
     So a new dictionary or a new column removes no record. Raise InputError if records would be dropped.
     """
     (entry,) = snapshot.cohorts
-    if earlier and has_same_records(directory, entry, earlier.cohorts[0]):
+    if earlier and not snapshot.extraction and has_same_records(directory, entry, earlier.cohorts[0]):
         first, *additions = earlier.cohorts
         columns, earlier_columns = (
             set(list_columns(item.dictionary, item.dictionary.names)) for item in (snapshot, earlier)

@@ -14,6 +14,7 @@ from fedcausal.ingest.validation.identifiers import (
 )
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.calendar_updates import build_forecast
@@ -38,6 +39,10 @@ from fedcausal.site.storage.cohort_files import (
 )
 from fedcausal.site.storage.directory import SiteDirectory
 
+OMOP_ADDITION_MESSAGE = (
+    "an export from an OMOP study file has one cut-off date for all patients, so it takes no additions; "
+    "run `snapshot` without --add"
+)
 _STUDY_TIMEOUT = 30.0
 # An addition's values are compared with the full export and this many of the latest additions.
 _MAX_COMPARED_ADDITION_COUNT = 400
@@ -69,16 +74,23 @@ def take_snapshot(
     A trial may resample its patients. The steward's commands are not trials.
     """
     directory, table = SiteDirectory(site_directory), adapt_table(table, dictionary)
+    extraction = table.provenance.extraction
+    if mismatch := find_study_mismatch(dictionary.study_digest, extraction):
+        raise InputError(f"{mismatch}; pass that file with --omop")
     with change_cohorts(directory):
         entry = _freeze_entry(directory, table, mapping_path)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry))
         recover_from_copy(directory, entry)
         while True:
-            history, snapshot = directory.read_history(), Snapshot(dictionary, (entry,))
+            history, snapshot = directory.read_history(), Snapshot(dictionary, (entry,), extraction)
             if not may_shrink:
                 earlier = history.config.list_valid_snapshots()
-                if [has_same_records(directory, entry, item.cohorts[0]) for item in earlier] == [True, False]:
+                is_repeat = [
+                    item.extraction == extraction and has_same_records(directory, entry, item.cohorts[0])
+                    for item in earlier
+                ]
+                if is_repeat == [True, False]:
                     return None
                 snapshot = keep_additions(directory, table, snapshot, earlier[-1] if earlier else None)
             if directory.commit_command(commands.Refresh(snapshot), expected=history):
@@ -111,6 +123,8 @@ def add_cohort(
                 "two copies of the site have frozen different records; run `fedcausal site recover`"
             )
         table = adapt_table(table, newest.dictionary)
+        if newest.extraction or table.provenance.extraction:
+            raise InputError(OMOP_ADDITION_MESSAGE)
         if table.dictionary.variables != newest.dictionary.variables:
             raise InputError(
                 "a refresh changed the dictionary while the export was opened; repeat the command"

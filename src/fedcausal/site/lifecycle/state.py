@@ -5,7 +5,7 @@ from datetime import date
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import replace
 
 from fedcausal.privacy.keys import SiteKeys
@@ -14,6 +14,7 @@ from fedcausal.privacy.reservations import Charge, Reservation
 from fedcausal.protocol.dictionary import Dictionary, FollowUp, Variable
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.extraction import Extraction
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -72,6 +73,8 @@ class Snapshot(_Record, frozen=True):
     dictionary: Dictionary
     # The full export, and then the additions. They are mutually disjoint.
     cohorts: tuple[CohortEntry, ...]
+    # Only for an export from an OMOP study file, which takes no additions.
+    extraction: Extraction | UnsetType = UNSET
 
 
 class SealedCohort(_Record, frozen=True):

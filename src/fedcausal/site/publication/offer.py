@@ -68,7 +68,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
 def describe_cohort(export: Export, cohort: SealedCohort) -> Cohort:
     price = cohort.reservation.price
     noise_plan = NoisePlan(price.rho, export.min_record_count, price.floor_share)
-    return Cohort(cohort.cohort_id, export.variable_names, noise_plan)
+    return Cohort(cohort.cohort_id, export.variable_names, noise_plan, extraction=export.snapshot.extraction)
 
 
 def _describe_export(export: Export) -> OfferedExport:
