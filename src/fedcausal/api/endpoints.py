@@ -29,10 +29,11 @@ if TYPE_CHECKING:
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
 Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]
 _Position = Annotated[int, Meta(ge=0, le=1 << 53)]
+_Lifetime = Annotated[float, Meta(ge=0, le=100 * 366 * 86400)]
 _Signature = Annotated[str, Meta(pattern=r"^([0-9a-f]{2})*$", max_length=200)]
 MAX_TEST_KEY_COUNT = 10_000
 
-# On every response to an analyst or admin: the base URLs of all members, separated by commas.
+# On every response to a user: the base URLs of all members, separated by commas.
 REPLICAS_HEADER = "Fedcausal-Replicas"
 
 SearchState = Literal["queued", "running", "paused", "published", "failed", "cancelled"]
@@ -288,6 +289,7 @@ class IdentityStatus(msgspec.Struct, frozen=True):
     is_revoked: bool
     # By a restore, until an admin reinstates the token.
     is_suspended: bool = False
+    expires_at: float | None = None
 
 
 class TokenRequest(_Request, frozen=True):
@@ -296,8 +298,15 @@ class TokenRequest(_Request, frozen=True):
     token_hash: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 
 
-class InviteRequest(TokenRequest, frozen=True):
+class RotationRequest(TokenRequest, frozen=True, omit_defaults=True):
+    # Seconds until the token expires, or 0 for never. None repeats the lifetime of the previous token.
+    lifetime: _Lifetime | None = None
+
+
+class InviteRequest(TokenRequest, frozen=True, omit_defaults=True):
     role: Role
+    # Seconds until the token expires, or 0 for never.
+    lifetime: _Lifetime = 0.0
 
 
 class MemberRequest(_Request, frozen=True):
@@ -352,8 +361,8 @@ class Endpoint(Generic[RequestT, ResponseT]):
     request_type: Any
     # `bytes` is a download.
     response_type: Any
-    # None needs no credential. An admin may use every analyst endpoint.
-    role: Role | None = "analyst"
+    # The least role that may call it: see `includes_role`. None needs no credential.
+    role: Role | None
 
     def call(
         self, connection: "Connection", request: RequestT | None = None, timeout: float = 30.0, **path: str
@@ -394,40 +403,65 @@ def check_name(name: str) -> str:
 LATEST = "latest"
 
 SUBMIT_SEARCH: Endpoint[SearchSettings, SearchStatus] = Endpoint(
-    "PUT", "/v1/searches/{search_id}", "Submit a search under a new id", SearchRequest, SearchStatus
+    "PUT",
+    "/v1/searches/{search_id}",
+    "Submit a search under a new id",
+    SearchRequest,
+    SearchStatus,
+    "analyst",
 )
 ESTIMATE_SEARCH: Endpoint[SearchSettings, SearchEstimate] = Endpoint(
-    "POST", "/v1/search-estimates", "Get a search's cost and the budgets", SearchRequest, SearchEstimate
+    "POST",
+    "/v1/search-estimates",
+    "Get a search's cost and the budgets",
+    SearchRequest,
+    SearchEstimate,
+    "analyst",
 )
 LIST_OFFICIAL_SETTINGS: Endpoint[None, list[OfficialSettings]] = Endpoint(
-    "GET", "/v1/official-settings", "List the official settings, newest first", None, list[OfficialSettings]
+    "GET",
+    "/v1/official-settings",
+    "List the official settings, newest first",
+    None,
+    list[OfficialSettings],
+    "viewer",
 )
 LIST_SEARCHES: Endpoint[SearchListRequest, list[SearchStatus]] = Endpoint(
-    "GET", "/v1/searches", "List searches, newest first", SearchListRequest, list[SearchStatus]
+    "GET", "/v1/searches", "List searches, newest first", SearchListRequest, list[SearchStatus], "viewer"
 )
 GET_SEARCH: Endpoint[StatusRequest, SearchStatus] = Endpoint(
-    "GET", "/v1/searches/{search_id}", "Get a search's status", StatusRequest, SearchStatus
+    "GET", "/v1/searches/{search_id}", "Get a search's status", StatusRequest, SearchStatus, "viewer"
 )
 CANCEL_SEARCH: Endpoint[None, CancelOutcome] = Endpoint(
-    "POST", "/v1/searches/{search_id}/cancel", "Cancel a search unless it has finished", None, CancelOutcome
+    "POST",
+    "/v1/searches/{search_id}/cancel",
+    "Cancel a search unless it has finished",
+    None,
+    CancelOutcome,
+    "analyst",
 )
 DELETE_SEARCH: Endpoint[DeletionRequest, None] = Endpoint(
     "DELETE", "/v1/searches/{search_id}", "Delete a finished search", DeletionRequest, None, "admin"
 )
 GET_GRAPH: Endpoint[None, PublishedGraph] = Endpoint(
-    "GET", "/v1/graphs/{search_id}", "Get a published graph, or 'latest'", None, PublishedGraph
+    "GET", "/v1/graphs/{search_id}", "Get a published graph, or 'latest'", None, PublishedGraph, "viewer"
 )
 GET_GRAPH_ROSTER: Endpoint[None, Roster] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/roster", "Get a published graph's roster", None, Roster
+    "GET", "/v1/graphs/{search_id}/roster", "Get a published graph's roster", None, Roster, "viewer"
 )
 GET_EVIDENCE_BUNDLE: Endpoint[None, bytes] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/evidence.zip", "Download a graph's evidence bundle", None, bytes
+    "GET", "/v1/graphs/{search_id}/evidence.zip", "Download a graph's evidence bundle", None, bytes, "viewer"
 )
 GET_ROSTER: Endpoint[None, Roster] = Endpoint(
-    "GET", "/v1/rosters/{roster_version}", "Get a roster", None, Roster
+    "GET", "/v1/rosters/{roster_version}", "Get a roster", None, Roster, "viewer"
 )
 LIST_TESTS: Endpoint[TestPageRequest, TestPage] = Endpoint(
-    "GET", "/v1/rosters/{roster_version}/tests", "List a roster's decided tests", TestPageRequest, TestPage
+    "GET",
+    "/v1/rosters/{roster_version}/tests",
+    "List a roster's decided tests",
+    TestPageRequest,
+    TestPage,
+    "viewer",
 )
 FIND_TESTS: Endpoint[TestRequest, list[DecidedTest | None]] = Endpoint(
     "POST",
@@ -435,6 +469,7 @@ FIND_TESTS: Endpoint[TestRequest, list[DecidedTest | None]] = Endpoint(
     "Read tests by key; null means undecided",
     TestRequest,
     list[DecidedTest | None],
+    "viewer",
 )
 DECIDE_TESTS: Endpoint[TestRequest, list[DecidedTest]] = Endpoint(
     "POST",
@@ -442,33 +477,39 @@ DECIDE_TESTS: Endpoint[TestRequest, list[DecidedTest]] = Endpoint(
     "Decide ad-hoc tests from stored answers, at no cost in budget",
     TestRequest,
     list[DecidedTest],
+    "analyst",
 )
 GET_DICTIONARY: Endpoint[None, Dictionary] = Endpoint(
-    "GET", "/v1/dictionary", "Get the variable dictionary", None, Dictionary
+    "GET", "/v1/dictionary", "Get the variable dictionary", None, Dictionary, "viewer"
 )
 SET_DICTIONARY: Endpoint[Dictionary, None] = Endpoint(
     "PUT", "/v1/dictionary", "Replace the dictionary for later searches", Dictionary, None, "admin"
 )
 LIST_SITES: Endpoint[None, list[SiteStatus]] = Endpoint(
-    "GET", "/v1/sites", "List sites with health and budgets", None, list[SiteStatus]
+    "GET", "/v1/sites", "List sites with health and budgets", None, list[SiteStatus], "monitor"
 )
 GET_SITE_LEDGER: Endpoint[LedgerRequest, LedgerPage] = Endpoint(
-    "GET", "/v1/sites/{name}/ledger", "Get a page of a site's signed ledger", LedgerRequest, LedgerPage
+    "GET",
+    "/v1/sites/{name}/ledger",
+    "Get a page of a site's signed ledger",
+    LedgerRequest,
+    LedgerPage,
+    "viewer",
 )
 LIST_SCHEDULES: Endpoint[None, dict[str, Schedule]] = Endpoint(
-    "GET", "/v1/schedules", "List the daily searches", None, dict[str, Schedule]
+    "GET", "/v1/schedules", "List the daily searches", None, dict[str, Schedule], "viewer"
 )
 SET_SCHEDULE: Endpoint[Schedule, None] = Endpoint(
-    "PUT", "/v1/schedules/{name}", "Create or replace a daily search", ScheduleRequest, None
+    "PUT", "/v1/schedules/{name}", "Create or replace a daily search", ScheduleRequest, None, "analyst"
 )
 DELETE_SCHEDULE: Endpoint[None, None] = Endpoint(
-    "DELETE", "/v1/schedules/{name}", "Delete a daily search", None, None
+    "DELETE", "/v1/schedules/{name}", "Delete a daily search", None, None, "analyst"
 )
 GET_CLUSTER: Endpoint[None, ClusterStatus] = Endpoint(
-    "GET", "/v1/cluster", "Get the cluster's status", None, ClusterStatus
+    "GET", "/v1/cluster", "Get the cluster's status", None, ClusterStatus, "monitor"
 )
 GET_LINK_PROBE: Endpoint[None, bytes] = Endpoint(
-    "GET", "/v1/cluster/link-probe", "Download filler, to time this replica's link", None, bytes
+    "GET", "/v1/cluster/link-probe", "Download filler, to time this replica's link", None, bytes, "monitor"
 )
 ADD_MEMBER: Endpoint[MemberRequest, None] = Endpoint(
     "PUT", "/v1/cluster/members/{replica_id}", "Add a running, empty replica", MemberRequest, None, "admin"
@@ -507,16 +548,16 @@ GET_SEGMENT: Endpoint[None, bytes] = Endpoint(
     "GET", "/v1/cluster/segments/{digest}", "Download a segment, for a backup", None, bytes, "admin"
 )
 GET_IDENTITY: Endpoint[None, IdentityStatus] = Endpoint(
-    "GET", "/v1/identity", "Get the caller's identity", None, IdentityStatus
+    "GET", "/v1/identity", "Get the caller's identity", None, IdentityStatus, "monitor"
 )
 LIST_IDENTITIES: Endpoint[None, list[IdentityStatus]] = Endpoint(
-    "GET", "/v1/identities", "List identities", None, list[IdentityStatus], "admin"
+    "GET", "/v1/identities", "List identities", None, list[IdentityStatus], "auditor"
 )
 INVITE_IDENTITY: Endpoint[InviteRequest, None] = Endpoint(
     "PUT", "/v1/identities/{name}", "Create an identity", InviteRequest, None, "admin"
 )
 ROTATE_TOKEN: Endpoint[TokenRequest, None] = Endpoint(
-    "PUT", "/v1/identities/{name}/token", "Replace an identity's token", TokenRequest, None, "admin"
+    "PUT", "/v1/identities/{name}/token", "Replace an identity's token", RotationRequest, None, "admin"
 )
 REVOKE_IDENTITY: Endpoint[None, None] = Endpoint(
     "DELETE", "/v1/identities/{name}/token", "Revoke an identity's token", None, None, "admin"
@@ -535,4 +576,6 @@ CONFIRM_CONSENT: Endpoint[None, None] = Endpoint(
 GET_HEALTH: Endpoint[None, Health] = Endpoint(
     "GET", "/health", "Check that the replica is running", None, Health, None
 )
-GET_METRICS: Endpoint[None, bytes] = Endpoint("GET", "/metrics", "Get Prometheus metrics", None, bytes)
+GET_METRICS: Endpoint[None, bytes] = Endpoint(
+    "GET", "/metrics", "Get Prometheus metrics", None, bytes, "monitor"
+)

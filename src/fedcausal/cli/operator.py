@@ -1,15 +1,19 @@
 """The commands that create, run and administer a cluster."""
 
 import datetime
+import time
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table, print_warning
+from fedcausal.cli.durations import format_utc_time, parse_lifetime
+from fedcausal.protocol.roles import Role
 
 if TYPE_CHECKING:
+    from fedcausal.api.endpoints import IdentityStatus
     from fedcausal.coordinator.setup import Authority
     from fedcausal.transport.connection import Connection
 
@@ -23,7 +27,7 @@ AdminCredential = Annotated[
     typer.Option("--credential", "-c", envvar="FEDCAUSAL_CREDENTIAL", help="An admin's credential file."),
 ]
 ClusterDirectory = Annotated[Path, typer.Argument(help="The directory that `cluster init` wrote.")]
-IdentityName = Annotated[str, typer.Argument(help="The name of a site, analyst or admin.")]
+IdentityName = Annotated[str, typer.Argument(help="The name of a site or user.")]
 CredentialOutput = Annotated[Path, typer.Option("--output", "-o", help="The credential file to write.")]
 AuthorityDirectory = Annotated[
     Path | None,
@@ -32,6 +36,7 @@ AuthorityDirectory = Annotated[
         show_default="the one above the credential's",
     ),
 ]
+_EXPIRES_HELP = "The token's lifetime, such as 90d or 12h, or `never`."
 _ADDRESS_HELP = "HOST[:API_PORT[:PEER_PORT]]. The ports default to 7443 and the API port plus 1."
 ReplicaAddresses = Annotated[
     list[str], typer.Option("--replica", help=f"Once for each of 3 or 5 replicas: {_ADDRESS_HELP}")
@@ -164,7 +169,7 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
 
 @cluster_app.command("identities")
 def identities_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
-    """List the sites, analysts and admins."""
+    """List the sites and users, with their roles and the state of their tokens."""
     from fedcausal.api import endpoints as api
 
     identities = api.LIST_IDENTITIES.call(_connect(credential))
@@ -175,11 +180,20 @@ def identities_command(credential: AdminCredential, as_json: JsonOption = False)
             (
                 item.name,
                 item.role,
-                "revoked" if item.is_revoked else "suspended" if item.is_suspended else "valid",
+                _describe_token(item),
+                format_utc_time(item.expires_at) if item.expires_at else "never",
             )
             for item in identities
         ]
-        print_table(["Name", "Role", "Token"], rows)
+        print_table(["Name", "Role", "Token", "Expires (UTC)"], rows)
+
+
+def _describe_token(identity: "IdentityStatus") -> str:
+    if identity.is_revoked:
+        return "revoked"
+    if identity.expires_at and identity.expires_at <= time.time():
+        return "expired"
+    return "suspended" if identity.is_suspended else "valid"
 
 
 @cluster_app.command("invite")
@@ -187,21 +201,29 @@ def invite_command(
     name: IdentityName,
     output: CredentialOutput,
     credential: AdminCredential,
-    role: Annotated[Literal["site", "analyst", "admin"], typer.Option(help="The identity's role.")] = "site",
+    role: Annotated[Role, typer.Option(help="The identity's role.")] = "site",
+    expires: Annotated[str, typer.Option(help=_EXPIRES_HELP)] = "never",
 ) -> None:
     """Create an identity and write its invitation file."""
     from fedcausal.coordinator.operations import invite_identity
 
-    invite_identity(_connect(credential), name, role, output)
+    invite_identity(_connect(credential), name, role, output, parse_lifetime(expires))
     print_line(f"Wrote {output}. It is a secret: send it to {name} over a secure channel.")
 
 
 @cluster_app.command("rotate")
-def rotate_command(name: IdentityName, output: CredentialOutput, credential: AdminCredential) -> None:
+def rotate_command(
+    name: IdentityName,
+    output: CredentialOutput,
+    credential: AdminCredential,
+    expires: Annotated[
+        str | None, typer.Option(help=_EXPIRES_HELP, show_default="that of the previous token")
+    ] = None,
+) -> None:
     """Give an identity a new token, also after a revocation. The old token stops working at once."""
     from fedcausal.coordinator.operations import rotate_token
 
-    rotate_token(_connect(credential), name, output)
+    rotate_token(_connect(credential), name, output, None if expires is None else parse_lifetime(expires))
     print_line(f"Wrote {output}. It is a secret: send it to {name} over a secure channel.")
 
 

@@ -31,18 +31,20 @@ def parse_replica_address(text: str) -> setup.ReplicaAddress:
     raise InputError(f"replica address {text!r} is not HOST[:API_PORT[:PEER_PORT]] with ports in 1..65535")
 
 
-def invite_identity(connection: Connection, name: str, role: Role, output_path: Path) -> None:
+def invite_identity(
+    connection: Connection, name: str, role: Role, output_path: Path, lifetime: float = 0.0
+) -> None:
     def register_token(token_hash: str) -> None:
-        api.INVITE_IDENTITY.call(connection, api.InviteRequest(token_hash, role), name=name)
+        api.INVITE_IDENTITY.call(connection, api.InviteRequest(token_hash, role, lifetime), name=name)
 
     if output_path.exists():
         raise InputError(f"{output_path} already exists; it was not changed")
     _issue_credential(connection, name, role, output_path, register_token)
 
 
-def rotate_token(connection: Connection, name: str, output_path: Path) -> None:
+def rotate_token(connection: Connection, name: str, output_path: Path, lifetime: float | None = None) -> None:
     def register_token(token_hash: str) -> None:
-        api.ROTATE_TOKEN.call(connection, api.TokenRequest(token_hash), name=name)
+        api.ROTATE_TOKEN.call(connection, api.RotationRequest(token_hash, lifetime), name=name)
 
     roles = {identity.name: identity.role for identity in api.LIST_IDENTITIES.call(connection)}
     if name not in roles:

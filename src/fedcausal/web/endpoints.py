@@ -43,10 +43,15 @@ class KnowledgeFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 GET_GRAPH_VIEW: Endpoint[None, GraphView] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/view", "Get a graph with a layout, for drawing", None, GraphView
+    "GET", "/v1/graphs/{search_id}/view", "Get a graph with a layout, for drawing", None, GraphView, "viewer"
 )
 EXPLAIN_PAIR: Endpoint[PairRequest, Explanation] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/explanation", "Explain a pair of variables", PairRequest, Explanation
+    "GET",
+    "/v1/graphs/{search_id}/explanation",
+    "Explain a pair of variables",
+    PairRequest,
+    Explanation,
+    "viewer",
 )
 FIND_ADJUSTMENT: Endpoint[AdjustmentRequest, Adjustment] = Endpoint(
     "GET",
@@ -54,6 +59,7 @@ FIND_ADJUSTMENT: Endpoint[AdjustmentRequest, Adjustment] = Endpoint(
     "Find an adjustment set for x on y",
     AdjustmentRequest,
     Adjustment,
+    "viewer",
 )
 ESTIMATE_EFFECTS: Endpoint[EffectRequest, list[Effect]] = Endpoint(
     "POST",
@@ -61,6 +67,7 @@ ESTIMATE_EFFECTS: Endpoint[EffectRequest, list[Effect]] = Endpoint(
     "Estimate effects from stored answers",
     EffectRequest,
     list[Effect],
+    "viewer",
 )
 GET_EFFECTS_HTML: Endpoint[EffectRequest, bytes] = Endpoint(
     "POST",
@@ -68,6 +75,7 @@ GET_EFFECTS_HTML: Endpoint[EffectRequest, bytes] = Endpoint(
     "Get effects as forest plots, for the web app",
     EffectRequest,
     bytes,
+    "viewer",
 )
 ESTIMATE_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
     "POST",
@@ -75,6 +83,7 @@ ESTIMATE_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
     "Get a fit's price, without a charge",
     FitRequest,
     FitEstimate,
+    "analyst",
 )
 SUBMIT_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
     "POST",
@@ -82,31 +91,57 @@ SUBMIT_FIT: Endpoint[FitRequest, FitEstimate] = Endpoint(
     "Fit effects at the sites; a repeat is free",
     FitRequest,
     FitEstimate,
+    "analyst",
 )
 LIST_FITS: Endpoint[None, list[FitStatus]] = Endpoint(
-    "GET", "/v1/fits", "List the fits, newest first", None, list[FitStatus]
+    "GET", "/v1/fits", "List the fits, newest first", None, list[FitStatus], "viewer"
 )
 GET_FIT: Endpoint[StatusRequest, FitStatus] = Endpoint(
-    "GET", "/v1/fits/{fit_id}", "Get a fit's status", StatusRequest, FitStatus
+    "GET", "/v1/fits/{fit_id}", "Get a fit's status", StatusRequest, FitStatus, "viewer"
 )
 GET_STABILITY: Endpoint[None, list[EdgeStability]] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/stability", "Assess every edge's stability", None, list[EdgeStability]
+    "GET",
+    "/v1/graphs/{search_id}/stability",
+    "Assess every edge's stability",
+    None,
+    list[EdgeStability],
+    "viewer",
 )
 COMPARE_GRAPHS: Endpoint[DiffRequest, GraphDiff] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/diff", "List what changed since another graph", DiffRequest, GraphDiff
+    "GET",
+    "/v1/graphs/{search_id}/diff",
+    "List what changed since another graph",
+    DiffRequest,
+    GraphDiff,
+    "viewer",
 )
 EXPORT_GRAPH: Endpoint[ExportRequest, ExportResponse] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/export", "Export a graph for another tool", ExportRequest, ExportResponse
+    "GET",
+    "/v1/graphs/{search_id}/export",
+    "Export a graph for another tool",
+    ExportRequest,
+    ExportResponse,
+    "viewer",
 )
 GET_REPORT: Endpoint[None, bytes] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/report.html", "Download the offline report", None, bytes
+    "GET", "/v1/graphs/{search_id}/report.html", "Download the offline report", None, bytes, "viewer"
 )
 GET_DOSSIER: Endpoint[PairRequest, bytes] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/dossier.html", "Download a pair's printable dossier", PairRequest, bytes
+    "GET",
+    "/v1/graphs/{search_id}/dossier.html",
+    "Download a pair's printable dossier",
+    PairRequest,
+    bytes,
+    "viewer",
 )
 GET_PANEL: Endpoint[PairRequest, bytes] = Endpoint(
-    "GET", "/v1/graphs/{search_id}/panel.html", "Get a dossier for display in the web app", PairRequest, bytes
+    "GET",
+    "/v1/graphs/{search_id}/panel.html",
+    "Get a dossier for display in the web app",
+    PairRequest,
+    bytes,
+    "viewer",
 )
 PARSE_KNOWLEDGE: Endpoint[KnowledgeFile, Knowledge] = Endpoint(
-    "POST", "/v1/knowledge/parse", "Parse a background knowledge file", KnowledgeFile, Knowledge
+    "POST", "/v1/knowledge/parse", "Parse a background knowledge file", KnowledgeFile, Knowledge, "analyst"
 )

@@ -68,7 +68,9 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
 
 def _describe_identity(state: State, name: str) -> api.IdentityStatus:
     identity = state.identities[name]
-    return api.IdentityStatus(name, identity.role, state.is_revoked(name), identity.is_suspended)
+    return api.IdentityStatus(
+        name, identity.role, state.is_revoked(name), identity.is_suspended, identity.expires_at
+    )
 
 
 def _check_dictionary(dictionary: Dictionary) -> None:
@@ -93,6 +95,12 @@ def _check_dictionary(dictionary: Dictionary) -> None:
 def _require_write_order(state: State) -> None:
     """Before format 4 nothing would keep a delayed copy of the request from undoing a later write."""
     if state.format_version < 4:
+        raise UnavailableError("the replicas are being upgraded; repeat the request when all run one release")
+
+
+def _require_format_9(state: State) -> None:
+    """A replica of an earlier release would ignore a token's lifetime, and cannot decode the newer roles."""
+    if state.format_version < 9:
         raise UnavailableError("the replicas are being upgraded; repeat the request when all run one release")
 
 
@@ -143,14 +151,19 @@ async def list_identities(context: Context) -> list[api.IdentityStatus]:
 
 @router.serve(api.INVITE_IDENTITY, Consistency.LEADER)
 async def invite_identity(context: Context, request: api.InviteRequest) -> None:
-    await context.commit(commands.InviteIdentity(context.path["name"], request.role, request.token_hash))
+    if request.lifetime or request.role not in ("site", "analyst", "admin"):
+        _require_format_9(context.state)
+    name = context.path["name"]
+    await context.commit(commands.InviteIdentity(name, request.role, request.token_hash, request.lifetime))
     _log_action(context, "identity invited")
 
 
 @router.serve(api.ROTATE_TOKEN, Consistency.LEADER)
-async def rotate_token(context: Context, request: api.TokenRequest) -> None:
+async def rotate_token(context: Context, request: api.RotationRequest) -> None:
+    if request.lifetime:
+        _require_format_9(context.state)
     _require_write_order(context.state)
-    await context.commit(commands.SetToken(context.path["name"], request.token_hash))
+    await context.commit(commands.SetToken(context.path["name"], request.token_hash, request.lifetime))
     _log_action(context, "token rotated")
 
 

@@ -1,17 +1,27 @@
 """Finds the identity that sent a request, and checks its role."""
 
+import time
+from typing import NamedTuple
+
 from starlette.requests import Request
 
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.log_history import ROLLBACK_REMEDY, ROLLBACK_SUMMARY
 from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
-from fedcausal.protocol.roles import Role
+from fedcausal.protocol.roles import Role, includes_role
 from fedcausal.transport.tokens import PROOF_SCHEME, hash_token, verify_proof
 
 
 class UnauthenticatedError(AuthorizationError):
     pass
+
+
+class Caller(NamedTuple):
+    name: str
+    roles: tuple[Role, ...]
+    expires_at: float | None
+    is_suspended: bool
 
 
 def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str:
@@ -31,30 +41,36 @@ def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str
     return proof.token_hash
 
 
-def find_caller(state: State, token_hash: str) -> str | None:
-    return next(
-        (name for name, identity in state.identities.items() if identity.token_hash == token_hash), None
-    )
+def find_caller(state: State, token_hash: str) -> Caller | None:
+    for name, identity in state.identities.items():
+        if identity.token_hash == token_hash:
+            return Caller(name, (identity.role,), identity.expires_at, identity.is_suspended)
+    return None
 
 
-def authenticate_caller(state: State, token_hash: str) -> str:
+def authenticate_caller(state: State, token_hash: str) -> Caller:
     """A token that may be valid gets no 401: a site keeps trying, and a client tries the other replicas."""
     caller = find_caller(state, token_hash)
-    if state.log.rollback and (caller is None or state.identities[caller].is_suspended):
+    if state.log.rollback and (caller is None or caller.is_suspended):
         raise UnavailableError(f"{ROLLBACK_SUMMARY}, which may include this token. {ROLLBACK_REMEDY}")
     if caller is None:
         raise UnauthenticatedError("the token is unknown, replaced or revoked")
-    if state.identities[caller].is_suspended:
+    if caller.expires_at is not None and caller.expires_at <= time.time():
+        expiry = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(caller.expires_at))
+        raise UnauthenticatedError(f"the token of {caller.name!r} expired at {expiry}")
+    if caller.is_suspended:
         raise UnavailableError(
             f"the cluster was restored from a backup or from old disks, which suspended the token of "
-            f"{caller!r}; the operator runs `fedcausal cluster reinstate` or `rotate`"
+            f"{caller.name!r}; the operator runs `fedcausal cluster reinstate` or `rotate`"
         )
     return caller
 
 
-def authorize_caller(state: State, token_hash: str, required_role: Role) -> str:
+def authorize_caller(state: State, token_hash: str, required_role: Role) -> Caller:
     caller = authenticate_caller(state, token_hash)
-    role = state.identities[caller].role
-    if role != required_role and (role, required_role) != ("admin", "analyst"):
-        raise AuthorizationError(f"{caller!r} has role {role!r}; this request needs role {required_role!r}")
+    if not includes_role(caller.roles, required_role):
+        roles = " and ".join(map(repr, caller.roles))
+        raise AuthorizationError(
+            f"{caller.name!r} has role {roles}; this request needs role {required_role!r}"
+        )
     return caller

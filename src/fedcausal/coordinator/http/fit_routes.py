@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.fits.budgets import read_fit_budgets
-from fedcausal.coordinator.http.authentication import authorize_caller
 from fedcausal.coordinator.http.graph_routes import resolve_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Router
 from fedcausal.coordinator.state.commands.fits import SubmitFits
@@ -44,8 +43,7 @@ async def submit_fit(context: Context, request: FitRequest) -> FitEstimate:
         if new_fits := [fit for fit in fits if fit.plan.fit_id not in context.state.fits]:
             contents = list(map(encode_fit, new_fits))
             records = (_build_record(context, graph, *item) for item in zip(new_fits, contents, strict=True))
-            # The token may have been revoked meanwhile.
-            authorize_caller(context.state, context.token_hash, "analyst")
+            context.check_authorization()
             await context.node.get_leader().writer.commit_segments(SubmitFits(tuple(records)), contents)
             logger.info("fit submitted", extra={"caller": context.caller, "share": estimate.share})
     return replace(estimate, fits=tuple(context.state.fits[fit.plan.fit_id].status for fit in fits))

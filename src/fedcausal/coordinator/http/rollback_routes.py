@@ -33,7 +33,8 @@ router = Router()
 async def report_position(context: Context, report: WitnessReport) -> WitnessReportOutcome:
     node = context.node
     await context.confirm_quorum()
-    witness = find_caller(context.state, context.token_hash) or ""
+    caller = find_caller(context.state, context.token_hash)
+    witness = caller.name if caller else ""
     position = _verify_position(node, report.position, has_token=bool(witness))
     if position is None:
         authenticate_caller(context.state, context.token_hash)

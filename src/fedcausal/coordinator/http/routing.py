@@ -44,7 +44,7 @@ from fedcausal.protocol.errors import (
     UnavailableError,
 )
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition
-from fedcausal.protocol.roles import Role
+from fedcausal.protocol.roles import Role, includes_role
 from fedcausal.transport.connection import (
     IDEMPOTENCY_HEADER,
     LEADER_HEADER,
@@ -114,6 +114,8 @@ class Context:
     has_quorum: bool
     # Set for the write of an analyst or admin.
     write_request: WriteRequest | None = None
+    # The endpoint's.
+    required_role: Role | None = None
 
     @property
     def state(self) -> State:
@@ -123,6 +125,15 @@ class Context:
     def is_applied(self) -> bool:
         """Whether an earlier attempt with the request's idempotency key has been applied."""
         return self.write_request is not None and self.write_request.key in self.state.writes.request_keys
+
+    def has_role(self, role: Role) -> bool:
+        caller = find_caller(self.state, self.token_hash)
+        return caller is not None and includes_role(caller.roles, role)
+
+    def check_authorization(self) -> None:
+        """The token may have been revoked, or have expired, since the request's headers arrived."""
+        if self.required_role:
+            authorize_caller(self.state, self.token_hash, self.required_role)
 
     def check_search_id(self, search_id: str) -> None:
         if self.caller in self.state.log.ambiguous_search_ids.get(search_id, ()):
@@ -137,8 +148,7 @@ class Context:
 
     async def commit(self, command: Command, segment: bytes | None = None) -> None:
         """Apply the request's one command, unless a conflicting write may be newer than the request."""
-        # The token may have been revoked while the body arrived.
-        authorize_caller(self.state, self.token_hash, "analyst")
+        self.check_authorization()
         await self.node.get_leader().writer.commit(command, segment, request=self.write_request)
 
 
@@ -177,7 +187,7 @@ class Router:
 
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
     response = await _build_response(node, operation, request)
-    if operation.endpoint.role in ("analyst", "admin") and response.status_code != 401:
+    if operation.endpoint.role not in (None, "site") and response.status_code != 401:
         response.headers[REPLICAS_HEADER] = ", ".join(node.store.get_member_urls().values())
         if _FORWARDED_HEADER in request.headers:
             response.headers[_WRITE_NUMBER_HEADER] = str(node.get_write_number())
@@ -261,7 +271,7 @@ async def _call_handler(operation: Operation, context: Context, request: Request
 
 
 def _is_client_write(operation: Operation) -> bool:
-    return operation.consistency is Consistency.LEADER and operation.endpoint.role in ("analyst", "admin")
+    return operation.consistency is Consistency.LEADER and operation.endpoint.role not in (None, "site")
 
 
 def _build_write_request(context: Context, request: Request, arguments: list[Any]) -> WriteRequest:
@@ -400,11 +410,13 @@ async def _build_context(
         if position.generation < state.log.generation:
             authorize_caller(state, token_hash, role)
         raise ReportRequiredError(f"the log lacks the request's {POSITION_HEADER}; send it to {REPORT_PATH}")
-    caller = authorize_caller(state, token_hash, role)
+    caller = authorize_caller(state, token_hash, role).name
     if consistency in (Consistency.LEADER, Consistency.QUORUM):
         check_no_rollback(state)
     path = {key: check_name(value) for key, value in request.path_params.items()}
-    context = Context(node, caller, token_hash, path, is_current and not state.log.rollback)
+    context = Context(
+        node, caller, token_hash, path, is_current and not state.log.rollback, required_role=role
+    )
     context.check_search_id(path.get("search_id", ""))
     return context
 

@@ -116,7 +116,7 @@ async def get_search(context: Context, request: api.StatusRequest) -> api.Search
 async def cancel_search(context: Context) -> api.CancelOutcome:
     search_id = context.path["search_id"]
     await context.confirm_quorum()
-    _check_may_cancel(context.state, context.caller, context.state.get_search(search_id))
+    _check_may_cancel(context, context.state.get_search(search_id))
     await context.commit(commands.CancelSearch(search_id, context.caller))
     logger.info("cancellation requested", extra={"caller": context.caller, "search_id": search_id})
     status = _get_status(context)
@@ -128,10 +128,10 @@ async def cancel_search(context: Context) -> api.CancelOutcome:
     return api.CancelOutcome(**asdict(status), is_too_late=is_too_late, detail=detail)
 
 
-def _check_may_cancel(state: State, caller: str, search: SearchRecord) -> None:
+def _check_may_cancel(context: Context, search: SearchRecord) -> None:
     status = search.status
     owner = search.scheduled_by or status.submitted_by
-    if caller != owner and state.identities[caller].role != "admin":
+    if context.caller != owner and not context.has_role("admin"):
         raise AuthorizationError(f"only {owner!r} or an admin may cancel search {status.search_id!r}")
 
 

@@ -59,7 +59,12 @@ def build_position(state: State) -> LogPosition:
 
 
 def compute_identities_digest(state: State) -> bytes:
-    return hashlib.sha256(msgspec.msgpack.encode(state.identities)).digest()[:_DIGEST_BYTES]
+    """Witnesses keep the digests of earlier releases, so it has a fixed list of fields."""
+    identities = {
+        name: {"role": item.role, "token_hash": item.token_hash, "is_suspended": item.is_suspended}
+        for name, item in state.identities.items()
+    }
+    return hashlib.sha256(msgspec.msgpack.encode(identities)).digest()[:_DIGEST_BYTES]
 
 
 def contains_position(history: LogHistory, position: LogPosition) -> bool:

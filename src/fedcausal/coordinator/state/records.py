@@ -26,6 +26,14 @@ class Identity(msgspec.Struct):
     token_hash: str | None
     # Set by a restore: the lost cluster may have revoked or replaced the token.
     is_suspended: bool = False
+    # Since format 9. Seconds from the token's issue to `expires_at`, or 0 if it never expires.
+    lifetime: float = 0.0
+    expires_at: float | None = None
+    # The last token that was revoked or replaced, so that the audit trail names who still uses it.
+    previous_token_hash: str | None = None
+
+    def set_lifetime(self, lifetime: float, now: float) -> None:
+        self.lifetime, self.expires_at = lifetime, now + lifetime if lifetime else None
 
 
 class OfferState(msgspec.Struct, frozen=True):

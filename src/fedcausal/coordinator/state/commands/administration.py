@@ -15,15 +15,18 @@ class InviteIdentity(Command, frozen=True):
     name: str
     role: Role
     token_hash: str
+    # Seconds, or 0 if the token never expires.
+    lifetime: float = 0.0
 
     def apply(self, state: State) -> None:
-        identity = Identity(self.role, self.token_hash)
-        if state.identities.get(self.name) == identity:
-            return
-        if self.name in state.identities:
+        if existing := state.identities.get(self.name):
+            fields = existing.role, existing.token_hash, existing.lifetime, existing.is_suspended
+            if fields == (self.role, self.token_hash, self.lifetime, False):
+                return
             raise InputError(f"identity {self.name!r} already exists; rotate its token instead")
         _check_token_is_unused(state, self.token_hash)
-        state.identities[self.name] = identity
+        state.identities[self.name] = identity = Identity(self.role, self.token_hash)
+        identity.set_lifetime(self.lifetime, state.clock)
         if self.role == "site":
             state.sites[self.name] = SiteState()
 
@@ -32,6 +35,8 @@ class SetToken(Command, frozen=True):
     name: str
     # None revokes the identity.
     token_hash: str | None
+    # Seconds, or 0 if the token never expires. None repeats the lifetime of the previous token.
+    lifetime: float | None = None
 
     def apply(self, state: State) -> None:
         if self.name not in state.identities:
@@ -42,12 +47,17 @@ class SetToken(Command, frozen=True):
         admins = [
             name
             for name, other in state.identities.items()
-            if other.role == "admin" and other.token_hash and not other.is_suspended
+            if other.role == "admin" and other.token_hash and not (other.is_suspended or other.lifetime)
         ]
+        if admins == [self.name] and (self.token_hash is None or self.lifetime):
+            raise InputError(
+                f"identity {self.name!r} is the last admin whose token never expires; invite another first"
+            )
         if self.token_hash is not None:
             _check_token_is_unused(state, self.token_hash)
-        elif admins == [self.name]:
-            raise InputError(f"identity {self.name!r} is the last admin; invite another before revoking it")
+            identity.set_lifetime(identity.lifetime if self.lifetime is None else self.lifetime, state.clock)
+        if state.format_version >= 9:
+            identity.previous_token_hash = identity.token_hash or identity.previous_token_hash
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
             state.sites[self.name].public_key = None
