@@ -106,7 +106,7 @@ def test_true_knowledge_gives_no_wrong_mark():
         ({"variables": ("a", "x")}, "variables names 'x'"),
         ({"variables": ("a", "a")}, "at least 2 different variables"),
         ({"knowledge": Knowledge(tiers=(("x",),))}, "knowledge.tiers names 'x'"),
-        ({"knowledge": Knowledge(tiers=(("a",), ("a",)))}, "'a' in tiers 0 and 1"),
+        ({"knowledge": Knowledge(tiers=(("a",), ("a",)))}, "'a' in tiers 1 and 2, counted from 1"),
         ({"knowledge": Knowledge(forbidden_within_tiers=(0,))}, "index 0, but there are 0 tiers"),
         ({"knowledge": Knowledge(required=(("a", "a"),))}, "from 'a' to itself"),
         ({"knowledge": Knowledge(required=(("a", "b"), ("b", "c"), ("c", "a")))}, "cycle: a -> b -> c -> a"),

@@ -212,4 +212,4 @@ def test_east_asian_names_get_wider_nodes_and_shorter_labels():
     latin, short, long = compute_layout(
         build_document([], extra_variables=["abcd", "収縮期血", "収縮期血圧" * 9])
     )
-    assert short.width > 1.3 * latin.width and long.label.endswith("…") and len(long.label) < 20
+    assert short.width > 1.3 * latin.width and "…" in long.label and len(long.label) < 20

@@ -27,6 +27,7 @@ def check_first_graph_appears(app):
     for site in app.cluster.sites.values():
         site.resume()
     expect(page.locator("header .badge")).to_have_text("official")
+    page.get_by_label("Unresolved: may").check()
     assert count_drawn(page, "edge") == len(app.client.get_graph().document.edges)
     app.open_tab("sites")
     expect(page.locator("main")).to_contain_text("2 of 2 are online")

@@ -26,6 +26,8 @@ def test_click_on_an_edge_shows_its_evidence(browser, tmp_path):
     edge = search.graph.edges[0]
     with open_page(browser, write_report(tmp_path, search.graph, search.roster, search.inspector)) as page:
         expect(page.locator("header")).to_contain_text(search.roster.version[:12])
+        assert count_drawn(page, "edge") == sum(item.status == "adjacent" for item in search.graph.edges)
+        page.get_by_label("Unresolved: may").check()
         assert count_drawn(page, "edge") == len(search.graph.edges)
         page.select_option(".toolbar select", "1")
         pick_variables(page, edge.source)

@@ -55,7 +55,7 @@ class EdgeView(msgspec.Struct, frozen=True):
     given: tuple[str, ...]
     site_count: int
     flags: tuple[str, ...]
-    # As in `Edge`. None where the graph does not record them.
+    # As in `Edge`. None where the graph does not record them. A required edge does not rest on support.
     support: float | None
     grade: Grade | None
     source_leaning: Leaning | None
@@ -122,7 +122,7 @@ def _build_edge_view(edge: Edge, bend: float) -> EdgeView:
         given=test.key.given if test else (),
         site_count=test.site_count if test else 0,
         flags=edge.flags,
-        support=edge.support,
+        support=None if "required" in edge.flags else edge.support,
         grade=edge.grade,
         source_leaning=leanings[pair.source],
         target_leaning=leanings[pair.target],

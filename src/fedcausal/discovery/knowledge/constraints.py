@@ -103,7 +103,8 @@ class IndexedKnowledge:
             ):
                 if tiers[index] not in (-1, tier):
                     raise InputError(
-                        f"knowledge.tiers has {self._names[index]!r} in tiers {tiers[index]} and {tier}"
+                        f"knowledge.tiers has {self._names[index]!r} in tiers {tiers[index] + 1} and "
+                        f"{tier + 1}, counted from 1"
                     )
                 tiers[index] = tier
         for tier in knowledge.forbidden_within_tiers:

@@ -1,7 +1,8 @@
 """A deterministic drawing of a graph, shared by the SVG export and the web app."""
 
 import unicodedata
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,7 +31,7 @@ def compute_layout(graph: GraphDocument) -> list[Node]:
     # Imports numba, which the client and a replica do not need otherwise.
     from fedcausal.export.layout.components import draw_component
 
-    labels = [_shorten(name) for name in graph.variables]
+    labels = _build_labels(graph.variables)
     widths = np.array([_NODE_PADDING + _CHARACTER_WIDTH * _measure_text(label) for label in labels])
     sizes = np.column_stack([widths, np.full(len(widths), NODE_HEIGHT)]) + MARGIN
     adjacency = _build_adjacency(graph)
@@ -52,18 +53,26 @@ def _measure_text(text: str) -> float:
     return sum(1.8 if unicodedata.east_asian_width(character) in "WF" else 1 for character in text)
 
 
-def _shorten(name: str) -> str:
+def _build_labels(names: Sequence[str]) -> list[str]:
+    """Shorten each long name, unless that would give two variables one label."""
+    labels = [_shorten_name(name) for name in names]
+    label_counts = Counter(labels)
+    return [label if label_counts[label] == 1 else name for name, label in zip(names, labels, strict=True)]
+
+
+def _shorten_name(name: str) -> str:
+    """Keep both ends, since related names mostly differ in a prefix or a suffix."""
     if _measure_text(name) <= _MAX_LABEL_LENGTH:
         return name
-    length = max(n for n in range(_MAX_LABEL_LENGTH) if _measure_text(name[:n]) < _MAX_LABEL_LENGTH)
-    return name[:length] + "…"
+    labels = (f"{name[:length]}…{name[-length:]}" for length in range(_MAX_LABEL_LENGTH // 2, 0, -1))
+    return next(label for label in labels if _measure_text(label) <= _MAX_LABEL_LENGTH)
 
 
 def _build_adjacency(graph: GraphDocument) -> NDArray[np.bool_]:
     indices = {name: index for index, name in enumerate(graph.variables)}
     adjacency = np.zeros((len(indices), len(indices)), bool)
     for edge in graph.edges:
-        adjacency[indices[edge.source], indices[edge.target]] = True
+        adjacency[indices[edge.source], indices[edge.target]] = edge.status == "adjacent"
     return adjacency | adjacency.T
 
 

@@ -132,7 +132,9 @@ class App {
       (source) => {
         if (!source) return;
         this.setSource(source);
-        this.shell.navigate({ page, graphId: source.searchId });
+        const { names } = readRoute();
+        const hasNames = names.every((name) => !name || source.view.nodes.some((node) => node.name === name));
+        this.shell.navigate({ page, graphId: source.searchId, names: hasNames ? names : [] });
       },
       (error) => {
         error.message = `Graph ${searchId} could not be opened. ${error.message}`;

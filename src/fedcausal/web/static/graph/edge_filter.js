@@ -5,7 +5,7 @@ import { createEdgeIcon, EDGE_KINDS, getEdgeKind } from "../common/marks.js";
 const RARE_KINDS = ["ancestral", "undirected"];
 const GRADES = ["probable", "possible", "doubtful"];
 
-/** The controls that hide edges. The legend is one of them: it filters by kind and by grade. */
+/** The controls that hide edges. The legend filters by kind and by grade, and starts without unresolved pairs. */
 export class EdgeFilter {
   constructor(edges, onchange) {
     this.onchange = onchange;
@@ -26,7 +26,7 @@ export class EdgeFilter {
   createCheckbox(key, ...label) {
     this.checkboxes.set(
       key,
-      createElement("input", { type: "checkbox", checked: true, onchange: this.onchange }),
+      createElement("input", { type: "checkbox", checked: key !== "unresolved", onchange: this.onchange }),
     );
     return createElement("label", {}, this.checkboxes.get(key), label);
   }
@@ -57,6 +57,10 @@ export class EdgeFilter {
         createElement("div", { class: "minimums" }, this.minimums),
       ),
     );
+  }
+
+  showKind(edge) {
+    this.checkboxes.get(getEdgeKind(edge)).checked = true;
   }
 
   isEdgeShown(edge) {

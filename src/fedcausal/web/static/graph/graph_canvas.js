@@ -6,6 +6,8 @@ const NODE_HEIGHT = 26;
 const LABEL_PADDING = 3;
 const FIT_PADDING = 24;
 const MAX_FIT_ZOOM = 1.2;
+// A neighbourhood that does not fit with labels of this size is cut off, and the reader pans.
+const MIN_NEIGHBOURHOOD_FONT_SIZE = 9;
 const ARROW_SHAPES = { tail: "none", arrow: "triangle", circle: "circle" };
 
 function buildCanvasStyle() {
@@ -99,10 +101,10 @@ export class GraphCanvas {
       minZoom: 0.05,
       maxZoom: 3,
     });
-    // On real data, doubtful edges would make half of the variables hubs.
+    // On real data, unresolved pairs would make most variables hubs.
     this.hubs = this.cy
       .nodes()
-      .filter((node) => node.connectedEdges("[grade != 'doubtful']").length >= view.hub_degree)
+      .filter((node) => node.connectedEdges("[kind != 'unresolved']").length >= view.hub_degree)
       .addClass("hub");
     this.layoutKey = null;
     this.listenToPointer(container, onSelect);
@@ -195,6 +197,8 @@ export class GraphCanvas {
     this.cy.resize();
     this.cy.fit(elements, FIT_PADDING);
     if (this.cy.zoom() > MAX_FIT_ZOOM) this.cy.zoom(MAX_FIT_ZOOM).center(elements);
+    const minZoom = MIN_NEIGHBOURHOOD_FONT_SIZE / FONT_SIZE;
+    if (this.layoutKey && this.cy.zoom() < minZoom) this.cy.zoom(minZoom).center(this.cy.nodes(".chosen"));
   }
 
   zoomBy(factor) {

@@ -106,6 +106,8 @@ export class GraphPage {
     const absentName = requested.find((name) => !this.names.has(name));
     this.selection = absentName ? [] : requested;
     this.element.classList.toggle("has-selection", requested.length > 0);
+    const edge = this.selection.length === 2 && this.edges.get(getPairKey(...this.selection));
+    if (edge) this.filter.showKind(edge);
     if (!this.isCanvasClick) this.centre = this.findCentre();
     this.isCanvasClick = false;
     this.canvas.cy.resize();

@@ -23,7 +23,7 @@ function createListRow(content, detail, onclick) {
 
 function listMostConnected(view) {
   const degrees = new Map();
-  const edges = view.edges.filter((edge) => edge.grade !== "doubtful");
+  const edges = view.edges.filter((edge) => edge.status === "adjacent");
   for (const name of edges.flatMap((edge) => [edge.source, edge.target])) {
     degrees.set(name, (degrees.get(name) ?? 0) + 1);
   }
@@ -62,11 +62,9 @@ export function createOverviewPanel(view, select) {
       ]),
     ),
     createList("Conflicts between tests", view.conflicts, view.conflict_count),
-    view.edges.length > 0 &&
+    adjacentCount > 0 &&
       createSection(
-        view.edges.some((edge) => edge.grade === "doubtful")
-          ? "Most connected, without doubtful edges"
-          : "Most connected",
+        "Most connected",
         listMostConnected(view).map(([name, degree]) =>
           createListRow(createName(name), formatQuantity(degree, "edge"), () => select([name])),
         ),
