@@ -67,7 +67,8 @@ def simulate_command(
 @dictionary_app.command("draft")
 def draft_command(
     files: Annotated[
-        list[Path], typer.Argument(help="Parquet, text, SAS or Stata files, or directories of them.")
+        list[Path],
+        typer.Argument(help="Parquet, text, SAS or Stata files, directories of them, or one study file."),
     ],
     output: Annotated[
         Path | None, typer.Option("--output", "-o", help="File to create. Default: standard output.")
@@ -77,14 +78,20 @@ def draft_command(
     ] = None,
 ) -> None:
     """Draft variables.csv from the columns of exports. Notes for the review go to standard error."""
-    from fedcausal.ingest.draft import draft_dictionary
+    from fedcausal.ingest.draft import Draft, draft_dictionary
+    from fedcausal.ingest.omop.study_dictionary import load_dictionary
+    from fedcausal.ingest.omop.study_file import STUDY_FILE_SUFFIX
     from fedcausal.protocol.dictionary_file import format_dictionary, write_dictionary
 
     if output is not None and output.exists():
         raise InputError(f"{output} already exists; remove it or choose another --output")
     if output is not None and not output.parent.is_dir():
         raise InputError(f"the directory of --output, {output.parent}, does not exist")
-    draft = draft_dictionary(files, mapping)
+    if len(files) == 1 and files[0].suffix.lower() == STUDY_FILE_SUFFIX:
+        note = "a cluster with this variables.csv does not require its sites to use the study file"
+        draft = Draft(load_dictionary(files[0]), [note])
+    else:
+        draft = draft_dictionary(files, mapping)
     if output is None:
         # As bytes, because variables.csv is UTF-8 in every locale.
         typer.echo(format_dictionary(draft.dictionary).encode(), nl=False)

@@ -96,7 +96,7 @@ def serve_command(
 @cluster_app.command("init")
 def init_command(
     directory: Annotated[Path, typer.Argument(help="The cluster directory to create.")],
-    dictionary_path: Annotated[Path, typer.Option("--dictionary", help="The study's variables.csv.")],
+    dictionary_path: Annotated[Path, typer.Option("--dictionary", help="A variables.csv or study file.")],
     replicas: ReplicaAddresses,
     sites: Annotated[list[str] | None, typer.Option("--site", help="A site to invite; repeatable.")] = None,
     analysts: Annotated[
@@ -107,11 +107,11 @@ def init_command(
     """Create a cluster: its certificate authority, a directory for each replica, and credentials."""
     from fedcausal.coordinator.operations import parse_replica_address
     from fedcausal.coordinator.setup import init_cluster
-    from fedcausal.protocol.dictionary_file import read_dictionary
+    from fedcausal.ingest.omop.study_dictionary import load_dictionary
 
     addresses = [parse_replica_address(text) for text in replicas]
     layout = init_cluster(
-        directory, read_dictionary(dictionary_path), addresses, sites or [], analysts or ["analyst"]
+        directory, load_dictionary(dictionary_path), addresses, sites or [], analysts or ["analyst"]
     )
     rows = [(path, layout.replica_urls[name]) for name, path in layout.replica_directories.items()]
     print_table(["Replica directory", "URL"], rows)
@@ -274,7 +274,7 @@ def confirm_consent_command(
 
 @cluster_app.command("set-dictionary")
 def set_dictionary_command(
-    dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv.")],
+    dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv or study file.")],
     credential: AdminCredential,
 ) -> None:
     """Replace the variable dictionary. Unless only declarations change, every site repeats `site snapshot`.
@@ -282,9 +282,9 @@ def set_dictionary_command(
     Only new and changed variables need a steward's approval. Only a change of approved ones is charged.
     """
     from fedcausal.api import endpoints as api
-    from fedcausal.protocol.dictionary_file import read_dictionary
+    from fedcausal.ingest.omop.study_dictionary import load_dictionary
 
-    dictionary = read_dictionary(dictionary_path)
+    dictionary = load_dictionary(dictionary_path)
     api.SET_DICTIONARY.call(_connect(credential), dictionary)
     print_line(f"The dictionary has {len(dictionary.variables)} variables.")
 

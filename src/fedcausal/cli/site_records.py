@@ -6,9 +6,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from fedcausal.cli import site_output, site_recovery
+from fedcausal.cli import site_databases, site_output, site_recovery
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
+from fedcausal.cli.site_databases import OmopOptions, SourceOptions
 from fedcausal.cli.site_recovery import COORDINATOR_TIMEOUT, MappingOption, SiteArgument, YesOption
 from fedcausal.protocol.errors import FedcausalError, InputError
 
@@ -21,9 +22,9 @@ if TYPE_CHECKING:
     from fedcausal.site.storage.directory import SiteDirectory
 
 DictionaryOption = Annotated[
-    Path | None, typer.Option("--dictionary", help="A variables.csv to use in place of the coordinator's.")
+    Path | None, typer.Option("--dictionary", help="A variables.csv or study file, for the coordinator's.")
 ]
-_DATA_HELP = "A Parquet, CSV, SAS or Stata file, or a directory of parts."
+_DATA_HELP = "A Parquet, CSV, SAS or Stata file, a directory of parts, or a study file for --omop."
 
 
 def check_data(
@@ -32,22 +33,35 @@ def check_data(
     mapping: MappingOption = None,
     dictionary_path: DictionaryOption = None,
     as_json: JsonOption = False,
+    omop_url: site_databases.OmopOption = None,
+    schema: site_databases.SchemaOption = None,
+    vocabulary_schema: site_databases.VocabularySchemaOption = None,
+    cohort_table: site_databases.CohortTableOption = None,
+    cutoff_date: site_databases.CutoffDateOption = None,
+    should_print_sql: site_databases.PrintSqlOption = False,
+    sql_path: site_databases.SqlOption = None,
+    database_url: site_databases.DatabaseOption = None,
+    export_path: site_databases.SaveExportOption = None,
 ) -> None:
     """Validate data, and preview the releases and the budget's calendar. Nothing is sent or charged."""
     from fedcausal.site.lifecycle.calendar_updates import build_forecast
     from fedcausal.site.publication.preview import preview_cohort, preview_source
     from fedcausal.site.storage.directory import SiteDirectory
 
+    omop = OmopOptions(omop_url, schema, vocabulary_schema, cohort_table, cutoff_date, should_print_sql)
+    options = SourceOptions(data, omop, sql_path, database_url, export_path)
+    if should_print_sql:
+        return site_databases.print_study_sql(options)
     directory = SiteDirectory(site_directory)
     forecast = build_forecast(directory)
     ignored_columns: tuple[str, ...] = ()
-    if data is None:
+    if options.path is None:
         snapshot = directory.read_newest_snapshot()
         table = directory.open_cohort(snapshot.cohorts[0])
         preview = preview_cohort(table, snapshot.dictionary, forecast)
     else:
         dictionary = _load_dictionary(site_directory, dictionary_path)
-        source, _ = _open_source(directory, data, dictionary, mapping)
+        source, _ = _open_source(directory, options, dictionary, mapping)
         preview = preview_source(directory, source, dictionary, forecast)
         ignored_columns = source.ignored_columns
     if as_json:
@@ -58,7 +72,7 @@ def check_data(
 
 def freeze_data(
     site_directory: SiteArgument,
-    data: Annotated[Path, typer.Argument(help=_DATA_HELP)],
+    data: Annotated[Path | None, typer.Argument(help=_DATA_HELP)] = None,
     mapping: MappingOption = None,
     dictionary_path: DictionaryOption = None,
     add: Annotated[
@@ -86,6 +100,15 @@ def freeze_data(
             help="You vouch that no ignored column holds a variable that the snapshot has and DATA lacks.",
         ),
     ] = False,
+    omop_url: site_databases.OmopOption = None,
+    schema: site_databases.SchemaOption = None,
+    vocabulary_schema: site_databases.VocabularySchemaOption = None,
+    cohort_table: site_databases.CohortTableOption = None,
+    cutoff_date: site_databases.CutoffDateOption = None,
+    should_print_sql: site_databases.PrintSqlOption = False,
+    sql_path: site_databases.SqlOption = None,
+    database_url: site_databases.DatabaseOption = None,
+    export_path: site_databases.SaveExportOption = None,
 ) -> None:
     """Freeze the records that searches read. Without --add, they replace the previous export.
 
@@ -94,6 +117,14 @@ def freeze_data(
     from fedcausal.site.lifecycle import export_checks, snapshots
     from fedcausal.site.storage.directory import SiteDirectory
 
+    omop = OmopOptions(omop_url, schema, vocabulary_schema, cohort_table, cutoff_date, should_print_sql)
+    options = SourceOptions(data, omop, sql_path, database_url, export_path)
+    if should_print_sql:
+        return site_databases.print_study_sql(options)
+    if options.path is None:
+        raise InputError("expected DATA, or --sql with --database")
+    if add and omop_url:
+        raise InputError(snapshots.OMOP_ADDITION_MESSAGE)
     directory = SiteDirectory(site_directory)
     if add and (dictionary_path or may_shrink):
         raise InputError(
@@ -109,7 +140,7 @@ def freeze_data(
         if add
         else _load_dictionary(site_directory, dictionary_path)
     )
-    source, mapping = _open_source(directory, data, dictionary, mapping)
+    source, mapping = _open_source(directory, options, dictionary, mapping)
     if not (source.has_identifiers or has_one_row_per_patient or add):
         raise InputError(
             "the privacy guarantee needs one row for each patient. Name the column that identifies patients "
@@ -251,23 +282,29 @@ def _print_delivery(directory: "SiteDirectory") -> None:
 
 
 def _load_dictionary(site_directory: Path, path: Path | None) -> "Dictionary":
-    from fedcausal.protocol.dictionary_file import read_dictionary
+    from fedcausal.ingest.omop.study_dictionary import load_dictionary
     from fedcausal.site.lifecycle.snapshots import fetch_dictionary
 
-    return read_dictionary(path) if path else fetch_dictionary(site_directory)
+    return load_dictionary(path) if path else fetch_dictionary(site_directory)
 
 
 def _open_source(
-    directory: "SiteDirectory", data: Path, dictionary: "Dictionary", mapping_path: Path | None
+    directory: "SiteDirectory", options: SourceOptions, dictionary: "Dictionary", mapping_path: Path | None
 ) -> tuple["MappedSource", Path | None]:
     """Also return the mapping file, unless there is none or it is empty."""
     from fedcausal.ingest.mapping.mapping_file import SiteMapping, read_mapping
     from fedcausal.ingest.mapping.similar_columns import describe_similar_columns
-    from fedcausal.ingest.sources.source import open_source
+    from fedcausal.ingest.sources.source import map_source, open_source
 
-    mapping_path = mapping_path or _find_mapping(directory, data)
+    if options.omop.url:
+        return site_databases.open_omop_source(options, dictionary, mapping_path)
+    assert options.path
+    mapping_path = mapping_path or _find_mapping(directory, options.path)
     mapping = read_mapping(mapping_path, dictionary) if mapping_path else SiteMapping()
-    source = open_source(data, dictionary, mapping)
+    if options.sql_path:
+        source = map_source(site_databases.run_sql_file(options), dictionary, mapping)
+    else:
+        source = open_source(options.path, dictionary, mapping)
     print_line(f"Mapping file: {mapping_path or 'none'}", stderr=True)
     for warning in describe_similar_columns(source, dictionary):
         print_warning(warning)

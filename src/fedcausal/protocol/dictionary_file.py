@@ -63,6 +63,11 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
     rows, delimiter = read_table_rows(path, ("name", "type"), _HEADER[2:] + _DECLARATION_COLUMNS)
+    return parse_dictionary_rows(path, {f"line {line}": row for line, row in rows.items()}, delimiter)
+
+
+def parse_dictionary_rows(path: Path, rows: Mapping[str, dict[str, str]], delimiter: str) -> Dictionary:
+    """`rows` has the cells of each variable by column name. Its keys locate an error, as in "line 7"."""
     if not 0 < len(rows) <= MAX_VARIABLE_COUNT:
         raise InputError(f"{path} declares {len(rows)} variables; expected 1 to {MAX_VARIABLE_COUNT}")
     bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper", "horizon")]
@@ -112,11 +117,11 @@ def read_dictionary(path: Path) -> Dictionary:
 
 
 @contextmanager
-def _locate_error(path: Path, line: int) -> Iterator[None]:
+def _locate_error(path: Path, line: str) -> Iterator[None]:
     try:
         yield
     except InputError as error:
-        raise InputError(f"{path}, line {line}: {error}") from error
+        raise InputError(f"{path}, {line}: {error}") from error
 
 
 def read_table_rows(

@@ -14,6 +14,8 @@ from fedcausal.ingest.errors import DataError
 
 PARQUET_SUFFIXES = (".parquet", ".parq", ".pq")
 TEXT_SUFFIXES = (".csv", ".tsv", ".tab", ".psv", ".txt", ".dat", ".rpt")
+# A study file and an SQL file, which define an export without holding it.
+QUERY_SUFFIXES = (".toml", ".sql")
 SAS_STATA_SUFFIXES = (".dta", ".sas7bdat")
 COMPRESSION_SUFFIXES = (".gz", ".bz2", ".xz", ".zst", ".lz4", ".zip")
 # Hive and Hadoop give their parts no suffix.
@@ -53,7 +55,8 @@ _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 def get_export_name(path: Path) -> str:
     """Return the name of a file or directory without its format and compression suffixes."""
     name = path.name
-    for suffixes in (COMPRESSION_SUFFIXES, PARQUET_SUFFIXES + TEXT_SUFFIXES + SAS_STATA_SUFFIXES):
+    format_suffixes = PARQUET_SUFFIXES + TEXT_SUFFIXES + SAS_STATA_SUFFIXES + QUERY_SUFFIXES
+    for suffixes in (COMPRESSION_SUFFIXES, format_suffixes):
         if name.lower().endswith(suffixes):
             name = name.rpartition(".")[0]
     return name

@@ -29,8 +29,8 @@ class ParquetPart:
     delimiter: str | None = None
     stored_bit_counts: Mapping[int, int] = {}
 
-    def __init__(self, path: Path) -> None:
-        self.path, self.name = path, str(path)
+    def __init__(self, path: Path, name: str | None = None) -> None:
+        self.path, self.name = path, name or str(path)
         with translate_read_errors(path), pq.ParquetFile(path) as file:
             self._metadata = file.metadata
             schema = file.schema_arrow

@@ -22,6 +22,7 @@ from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path,
 from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
 from fedcausal.ingest.sources.file_source import FileSource
+from fedcausal.ingest.sources.files import QUERY_SUFFIXES
 from fedcausal.ingest.sources.part import Part, RowRange
 from fedcausal.ingest.sources.record_source import RecordSource
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
@@ -232,6 +233,11 @@ def open_source(
     The table also has the column of follow-up time of each such event or count.
     Without `mapping`, the file NAME.mapping.toml beside the export applies if it exists.
     """
+    if path.suffix.lower() in QUERY_SUFFIXES:
+        raise DataError(
+            f"{path} defines an export, but holds no records. Run it on its database, with `fedcausal site "
+            "snapshot` and --omop or --sql, or pass the file that --save-export wrote"
+        )
     if mapping is None:
         mapping_path = get_mapping_path(path)
         mapping = read_mapping(mapping_path, dictionary) if mapping_path.exists() else SiteMapping()

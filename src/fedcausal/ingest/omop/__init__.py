@@ -1,0 +1,1 @@
+"""Extracts one row for each patient from an OMOP database, as a study file defines it."""

@@ -1,0 +1,246 @@
+"""Compiles a study to one SQL query.
+
+The query returns one row for each patient and each variable that has a record, ordered by patient.
+So it scans a table once for all variables with the same aggregate, and no database limits their number.
+Only numbers and constants are formatted into the templates. SQLGlot inserts every name, and quotes it.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import date
+
+import sqlglot
+from sqlglot import exp
+
+from fedcausal.ingest.omop.domains import DOMAIN_TABLES
+from fedcausal.ingest.omop.study_file import (
+    Age,
+    AnyRecord,
+    CohortDefinition,
+    ConceptSet,
+    Definition,
+    Demographic,
+    IndexDate,
+    LastValue,
+    RecordCount,
+    Study,
+    WindowedDefinition,
+)
+
+# The `variable_index` of the index event's concepts, and of the row that every patient has.
+# That row's value is the number of days that the patient was observed after the index date.
+COHORT_INDEX = -1
+
+_VOCABULARY_TABLES = frozenset(["concept", "concept_ancestor", "vocabulary"])
+_CLINICAL_TABLES = frozenset(
+    ["person", "observation_period", "cdm_source", *(table.name for table in DOMAIN_TABLES.values())]
+)
+_COUNT_EXPRESSIONS = {
+    "records": "COUNT(*)",
+    "days": "COUNT(DISTINCT day_offset)",
+    "concepts": "COUNT(DISTINCT concept_id)",
+}
+_CONCEPT_SETS = """
+SELECT variable_index, concept_id FROM (
+  SELECT variable_index, concept_id, is_excluded FROM listed_concept
+  UNION ALL
+  SELECT l.variable_index, a.descendant_concept_id, l.is_excluded
+  FROM listed_concept AS l JOIN concept_ancestor AS a ON a.ancestor_concept_id = l.concept_id
+  WHERE l.has_descendants = 1
+) AS expanded GROUP BY variable_index, concept_id HAVING MAX(is_excluded) = 0"""
+
+
+@dataclass(frozen=True)
+class TableLocations:
+    """Where a site keeps its tables. None is the connection's default schema."""
+
+    schema: str | None = None
+    # By default `schema`.
+    vocabulary_schema: str | None = None
+    # TABLE or SCHEMA.TABLE. By default `cohort` in `schema`.
+    cohort_table: str | None = None
+
+
+def translate_query(
+    template: str, locations: TableLocations, dialect: str, texts: Mapping[str, str] | None = None
+) -> str:
+    """Return `template` in `dialect`, with qualified tables and `texts` in place of its placeholders."""
+    query = sqlglot.parse_one(template)
+    for placeholder in list(query.find_all(exp.Placeholder)):
+        placeholder.replace(exp.Literal.string((texts or {})[placeholder.name]))
+    for table in query.find_all(exp.Table):
+        schema = None
+        if table.name == "cohort":
+            schema, _, name = (locations.cohort_table or "cohort").rpartition(".")
+            schema = schema or locations.schema
+            table.set("this", exp.to_identifier(name, quoted=True))
+        elif table.name in _VOCABULARY_TABLES:
+            schema = locations.vocabulary_schema or locations.schema
+        elif table.name in _CLINICAL_TABLES:
+            schema = locations.schema
+        if schema:
+            table.set("db", exp.to_identifier(schema, quoted=True))
+    return query.sql(dialect, pretty=True)
+
+
+def list_concept_sets(study: Study) -> dict[int, ConceptSet]:
+    """Return the sets that list a concept, by `variable_index`."""
+    concept_sets: dict[int, ConceptSet] = {COHORT_INDEX: study.cohort.index} if study.cohort.index else {}
+    for index, definition in enumerate(study.variables.values()):
+        if isinstance(definition, Demographic | WindowedDefinition):
+            concept_sets[index] = definition.concept_set
+    return {index: item for index, item in concept_sets.items() if item.concepts}
+
+
+def compile_study(study: Study, cutoff_date: date, locations: TableLocations, dialect: str) -> str:
+    definitions = dict(enumerate(study.variables.values()))
+    windows = (
+        (index, f":name_{index}", *(item.window if isinstance(item, WindowedDefinition) else (0, 0)))
+        for index, item in definitions.items()
+    )
+    concepts = (
+        (index, concept_id, int(item.descendants), is_excluded)
+        for index, item in list_concept_sets(study).items()
+        for is_excluded, concept_ids in enumerate((item.concepts, item.excluded_concepts))
+        for concept_id in sorted(concept_ids)
+    )
+    units = (
+        (index, unit_id, *map(_format_float, (factor, *_get_bounds(item))))
+        for index, item in definitions.items()
+        if isinstance(item, LastValue)
+        for unit_id, factor in sorted(item.unit_factors.items())
+    )
+    tables = _define_values("study_variable(variable_index, name, first_day, last_day)", windows)
+    listed = _define_values(
+        "listed_concept(variable_index, concept_id, has_descendants, is_excluded)", concepts
+    )
+    tables += [*listed, f"concept_set AS ({_CONCEPT_SETS})"] if listed else []
+    tables += _define_values("listed_unit(variable_index, unit_concept_id, factor, minimum, maximum)", units)
+    tables += _define_patients(study.cohort, f"CAST('{cutoff_date.isoformat()}' AS DATE)")
+    groups = defaultdict(list)
+    for index, definition in definitions.items():
+        groups[_get_group_key(definition)].append(index)
+    branches = [f"SELECT person_id, {COHORT_INDEX} AS variable_index, observed_days AS value FROM patient"]
+    branches += [_select_values(definitions[indices[0]], indices) for indices in groups.values()]
+    template = f"""
+        WITH {", ".join(tables)}
+        SELECT CAST(person_id AS BIGINT) AS person_id, CAST(variable_index AS SMALLINT) AS variable_index,
+          CAST(value AS DOUBLE) AS value
+        FROM ({" UNION ALL ".join(branches)}) AS result ORDER BY 1 NULLS LAST"""
+    names = {f"name_{index}": name for index, name in enumerate(study.variables)}
+    return translate_query(template, locations, dialect, names)
+
+
+def _define_values(signature: str, rows: Iterable[Sequence[object]]) -> list[str]:
+    """Return the common table expression of `rows`, or nothing if there are none."""
+    values = ", ".join(f"({', '.join(map(str, row))})" for row in rows)
+    return [f"{signature} AS (VALUES {values})"] if values else []
+
+
+def _format_float(number: float) -> str:
+    """A bare literal is a decimal, whose conversion differs between databases."""
+    return f"CAST('{float(number)!r}' AS DOUBLE)"
+
+
+def _get_bounds(definition: LastValue) -> tuple[float, float]:
+    lower, upper = definition.lower, definition.upper
+    return -1e38 if lower is None else lower, 1e38 if upper is None else upper
+
+
+def _define_patients(cohort: CohortDefinition, cutoff: str) -> list[str]:
+    """A patient whose first entry lacks the prior observation is left out, and does not enter later."""
+    end_dates = ["MAX(CAST(o.observation_period_end_date AS DATE))", cutoff]
+    if cohort.index:
+        table = DOMAIN_TABLES[cohort.index.domain]
+        concept_join = (
+            f"JOIN concept_set AS s ON s.concept_id = r.{table.concept_column} "
+            f"AND s.variable_index = {COHORT_INDEX}"
+        )
+        entries = f"""
+            SELECT r.person_id, MIN(CAST(r.{table.date_column} AS DATE)) AS index_date
+            FROM {table.name} AS r {concept_join if cohort.index.concepts else ""} GROUP BY r.person_id"""
+    else:
+        entries = f"""
+            SELECT person_id, index_date, end_date FROM (
+              SELECT c.subject_id AS person_id, CAST(c.cohort_start_date AS DATE) AS index_date,
+                CAST(c.cohort_end_date AS DATE) AS end_date, ROW_NUMBER() OVER (PARTITION BY c.subject_id
+                  ORDER BY c.cohort_start_date NULLS LAST, c.cohort_end_date DESC NULLS FIRST) AS entry_number
+              FROM cohort AS c WHERE c.cohort_definition_id = {cohort.definition_id}
+            ) AS numbered WHERE entry_number = 1"""
+        end_dates += [f"COALESCE(MAX(e.end_date), {cutoff})"] * cohort.censor_at_cohort_end
+    patients = f"""
+        SELECT e.person_id, e.index_date, LEAST({", ".join(end_dates)}) - e.index_date AS observed_days
+        FROM first_entry AS e JOIN person AS d ON d.person_id = e.person_id
+        JOIN observation_period AS o ON o.person_id = e.person_id
+        WHERE e.index_date - CAST(o.observation_period_start_date AS DATE) >= {cohort.prior_observation_days}
+          AND e.index_date <= CAST(o.observation_period_end_date AS DATE) AND e.index_date <= {cutoff}
+        GROUP BY e.person_id, e.index_date"""
+    return [f"first_entry AS ({entries})", f"patient AS ({patients})"]
+
+
+def _get_group_key(definition: Definition) -> tuple[object, ...]:
+    """Variables with equal keys differ only in their rows of the common table expressions."""
+    domain, distinct = getattr(definition, "domain", None), getattr(definition, "distinct", None)
+    return type(definition), domain, distinct, bool(getattr(definition, "concepts", None))
+
+
+def _select_values(definition: Definition, indices: Sequence[int]) -> str:
+    """Return the query of `person_id, variable_index, value` for a group whose first is `definition`."""
+    variables = (
+        f"(SELECT * FROM study_variable WHERE variable_index IN ({', '.join(map(str, indices))})) AS v"
+    )
+    if isinstance(definition, WindowedDefinition):
+        return _aggregate_records(definition, variables)
+    source = f"patient AS p JOIN person AS d ON d.person_id = p.person_id CROSS JOIN {variables}"
+    if isinstance(definition, Age):
+        value = "CAST(EXTRACT(YEAR FROM p.index_date) - d.year_of_birth AS INT)"
+    elif isinstance(definition, IndexDate):
+        value = "p.index_date - CAST('1970-01-01' AS DATE)"
+    else:
+        # Concept 0 means that the source value is unknown or has no standard concept.
+        column, value = (
+            f"d.{definition.domain}_concept_id",
+            "CASE WHEN s.concept_id IS NULL THEN 0 ELSE 1 END",
+        )
+        source += f"""
+            LEFT JOIN concept_set AS s ON s.variable_index = v.variable_index AND s.concept_id = {column}
+            WHERE {column} <> 0"""
+    return f"SELECT p.person_id, v.variable_index, {value} FROM {source}"
+
+
+def _aggregate_records(definition: WindowedDefinition, variables: str) -> str:
+    table = DOMAIN_TABLES[definition.domain]
+    day_offset = f"CAST(r.{table.date_column} AS DATE) - p.index_date"
+    variable_join = f"CROSS JOIN {variables}"
+    if definition.concepts:
+        variable_join = f"""
+            JOIN concept_set AS s ON s.concept_id = r.{table.concept_column}
+            JOIN {variables} ON v.variable_index = s.variable_index"""
+    source = f"{table.name} AS r {variable_join} JOIN patient AS p ON p.person_id = r.person_id"
+    condition = f"{day_offset} BETWEEN v.first_day AND LEAST(v.last_day, p.observed_days)"
+    if isinstance(definition, LastValue):
+        # The value is NULL if the patient has numbers, but none in a listed unit and within the bounds.
+        value = "CAST(r.value_as_number AS DOUBLE) * u.factor"
+        return f"""
+            SELECT person_id, variable_index, value FROM (
+              SELECT p.person_id, v.variable_index, {value} AS value, ROW_NUMBER() OVER (
+                PARTITION BY p.person_id, v.variable_index
+                ORDER BY u.factor IS NULL NULLS LAST, r.{table.date_column} DESC NULLS LAST,
+                  r.{definition.domain}_datetime DESC NULLS LAST, {value} DESC NULLS LAST) AS record_number
+              FROM {source}
+              LEFT JOIN listed_unit AS u ON u.variable_index = v.variable_index
+                AND u.unit_concept_id = COALESCE(r.unit_concept_id, 0)
+                AND {value} BETWEEN u.minimum AND u.maximum
+              WHERE {condition} AND r.value_as_number IS NOT NULL
+            ) AS numbered WHERE record_number = 1"""
+    if isinstance(definition, RecordCount):
+        value = _COUNT_EXPRESSIONS[definition.distinct]
+    else:
+        value = "1" if isinstance(definition, AnyRecord) else "MIN(day_offset)"
+    return f"""
+        SELECT person_id, variable_index, {value} FROM (
+          SELECT p.person_id, v.variable_index, r.{table.concept_column} AS concept_id,
+            {day_offset} AS day_offset
+          FROM {source} WHERE {condition}
+        ) AS matched GROUP BY person_id, variable_index"""

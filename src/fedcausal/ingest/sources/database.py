@@ -1,0 +1,146 @@
+"""Read-only connections to PostgreSQL and DuckDB, which stream results as Arrow batches.
+
+No message repeats the URL, which could hold a password in a form that is not recognized.
+"""
+
+import importlib
+import re
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from types import ModuleType
+from typing import Any, Literal
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.table import BLOCK_ROW_COUNT
+from fedcausal.protocol.errors import InputError
+
+Dialect = Literal["postgres", "duckdb"]
+
+_DRIVER_MODULES: dict[Dialect, str] = {"postgres": "adbc_driver_postgresql.dbapi", "duckdb": "duckdb"}
+# A password before an @, which may itself hold any character, or a secret among the parameters.
+_PASSWORD = re.compile(r"^\w+://.*:.*@|(password|secret)\s*=", re.IGNORECASE | re.DOTALL)
+_POSTGRESQL_SESSION = (
+    # All queries of a connection then see the same data.
+    "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
+    # SQLGlot's literals assume that a backslash is no escape.
+    "SET standard_conforming_strings = on",
+)
+# See journal/omop-extraction.md for what each setting gains.
+_POSTGRESQL_SCAN_SETTINGS = ("SET enable_nestloop = off", "SET jit = off", "SET work_mem = '128MB'")
+# DuckDB runs in this process, and writes to a temporary directory beyond this limit.
+_DUCKDB_MEMORY_LIMIT = "2GB"
+
+
+@dataclass(frozen=True)
+class Database:
+    dialect: Dialect
+    # An ADBC cursor, or a DuckDB connection.
+    cursor: Any
+    error_type: type[Exception]
+
+    @contextmanager
+    def run_query(self, sql: str) -> Iterator[pa.RecordBatchReader]:
+        """A failure while the batches are read raises DataError too."""
+        try:
+            if self.dialect == "duckdb":
+                if (relation := self.cursor.sql(sql)) is None:
+                    raise DataError("the statement returns no rows; expected a query")
+                reader = relation.to_arrow_reader(BLOCK_ROW_COUNT)
+            else:
+                self.cursor.execute(sql)
+                reader = self.cursor.fetch_record_batch()
+            with reader:
+                yield reader
+        except (self.error_type, pa.ArrowException, OSError) as error:
+            raise DataError(f"the query failed: {error}") from error
+
+    def fetch_rows(self, sql: str) -> list[tuple[Any, ...]]:
+        with self.run_query(sql) as reader:
+            return list(zip(*(column.to_pylist() for column in reader.read_all().columns), strict=True))
+
+    def select_single_statement(self, sql: str, file_name: str) -> str:
+        """Return `sql` without its final semicolon and comments, because a driver may put it in brackets."""
+        sqlglot = _import_optional_module("sqlglot", self.dialect)
+        try:
+            tokens = sqlglot.tokenize(sql, self.dialect)
+        except sqlglot.errors.TokenError as error:
+            raise InputError(f"{file_name} has an unclosed quote or comment") from error
+        is_separator = [token.token_type == sqlglot.TokenType.SEMICOLON for token in tokens]
+        while is_separator and is_separator[-1]:
+            is_separator.pop()
+        if not is_separator or any(is_separator):
+            raise InputError(
+                f"{file_name} must hold exactly one statement; use WITH for intermediate results"
+            )
+        return sql[: tokens[len(is_separator) - 1].end + 1]
+
+    def prefer_table_scans(self) -> None:
+        """Tune the session for queries that read most rows of their tables."""
+        for statement in _POSTGRESQL_SCAN_SETTINGS if self.dialect == "postgres" else ():
+            self.cursor.execute(statement)
+
+
+def find_dialect(url: str) -> Dialect:
+    """Raise InputError unless `url` is a PostgreSQL URL without a password, or the path of a file."""
+    if _PASSWORD.search(unquote(url)):
+        raise InputError(
+            "the database URL has a password, which other users can read in the process list. Remove it, "
+            "and put it in ~/.pgpass or the environment variable PGPASSWORD"
+        )
+    dialect: Dialect = "postgres" if url.startswith(("postgresql://", "postgres://")) else "duckdb"
+    if dialect == "duckdb" and not Path(url).is_file():
+        raise InputError(
+            "the database is neither a postgresql:// URL nor the path of an existing DuckDB file"
+        )
+    for module_name in ("sqlglot", _DRIVER_MODULES[dialect]):
+        _import_optional_module(module_name, dialect)
+    return dialect
+
+
+@contextmanager
+def connect_database(url: str) -> Iterator[Database]:
+    dialect = find_dialect(url)
+    driver = _import_optional_module(_DRIVER_MODULES[dialect], dialect)
+    with ExitStack() as stack:
+        try:
+            cursor = (_open_postgresql if dialect == "postgres" else _open_duckdb)(driver, url, stack)
+        except driver.Error as error:
+            cause = str(error).replace(url, "the URL")
+            raise DataError(f"cannot connect to the database: {cause}") from None
+        yield Database(dialect, cursor, driver.Error)
+
+
+def _open_postgresql(driver: ModuleType, url: str, stack: ExitStack) -> Any:
+    connection = stack.enter_context(closing(driver.connect(url, autocommit=True)))
+    cursor = stack.enter_context(closing(connection.cursor()))
+    for statement in ("BEGIN", *_POSTGRESQL_SESSION):
+        cursor.execute(statement)
+    return cursor
+
+
+def _open_duckdb(driver: ModuleType, path: str, stack: ExitStack) -> Any:
+    config = {
+        "memory_limit": _DUCKDB_MEMORY_LIMIT,
+        "temp_directory": stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")),
+        "autoinstall_known_extensions": False,
+    }
+    connection = driver.connect(str(Path(path).absolute()), read_only=True, config=config)
+    stack.enter_context(closing(connection))
+    connection.execute("SET enable_progress_bar = false")
+    return connection
+
+
+def _import_optional_module(name: str, dialect: Dialect) -> ModuleType:
+    try:
+        return importlib.import_module(name)
+    except ImportError as error:
+        extra = "postgresql" if dialect == "postgres" else dialect
+        raise InputError(
+            f"this database needs an optional package ({error}); in the clone, run `pip install '.[{extra}]'`"
+        ) from error
