@@ -101,9 +101,8 @@ def find_errors(case, graph):
     An `unresolved` pair makes no claim on adjacency, so it is listed apart and is never a false edge.
     """
     dag = case.list_edges()
-    true_pairs = {
-        pair for pair in combinations(graph.variables, 2) if not is_separable(dag, *pair, graph.variables)
-    }
+    observed = [name for name in graph.variables if name not in graph.latent_variables]
+    true_pairs = {pair for pair in combinations(observed, 2) if not is_separable(dag, *pair, observed)}
     errors = {"false": [], "missed": [], "wrong_marks": [], "unresolved": []}
     for edge in graph.edges:
         pair = tuple(sorted((edge.source, edge.target)))

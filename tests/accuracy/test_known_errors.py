@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.export.formats import export_graph
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.simulation.reference import PooledSites, run_reference
@@ -146,7 +147,6 @@ def create_sparse_mediator_case():
     return Case(generate_columns, "a>b b>c")
 
 
-@mark_open("no site releases a covariance of the mediator, so it acts as a hidden variable")
 def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():
     case = create_sparse_mediator_case()
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
@@ -158,6 +158,7 @@ def test_mediator_that_is_too_sparse_to_release_is_published_as_hidden():
 
     assert "Variables without any test, which count as hidden: b." in graph.notes
     assert graph.never_observed == (("a", "b"), ("b", "c"))
+    assert graph.latent_variables == ("b",) and '"b" [latent]' in export_graph(graph, "dagitty").text
     assert find_errors(case, replace(graph, variables=("a", "c"))).keys() <= {"unresolved"}
 
 

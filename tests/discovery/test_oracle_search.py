@@ -66,15 +66,9 @@ def test_overlap_finds_the_marks_that_exact_iod_has_in_common():
     totals = sum(counts, Counter())
     assert totals["common_marks_found"] >= 0.95 * totals["common_marks"] > 0
     assert totals["lists_without_the_true_pag"] == totals["marks_not_common"] == 0
-    assert totals["false_adjacent"] <= 3
-    assert {seed for seed, count in enumerate(counts) if count["false_adjacent"]} <= {*FALSE_ADJACENCY_SEEDS}
+    assert totals["false_adjacent"] == 0
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the check for unobserved separators is a heuristic bound",
-)
 @pytest.mark.parametrize("seed", FALSE_ADJACENCY_SEEDS)
 def test_separator_that_no_site_holds_leaves_no_false_adjacency(seed):
     assert compare_with_iod(seed, 5)["false_adjacent"] == 0

@@ -67,6 +67,7 @@ def build_graph(
         sites=tuple(site.name for site in roster.sites),
         excluded_sites=tuple(sorted(excluded_sites, key=lambda site: site.name)),
         variables=result.variables,
+        latent_variables=result.latent_variables,
         settings=settings,
         edges=_attach_weakest_tests(result, inspector, settings),
         separated=result.separated,

@@ -28,6 +28,7 @@ class SearchResult:
     """The fields of a `GraphDocument` that the search determines, with the same names."""
 
     variables: tuple[str, ...]
+    latent_variables: tuple[str, ...]
     # `Edge.weakest_test` is None, because only the caller holds test records: see `weakest_tests`.
     edges: tuple[Edge, ...]
     # One element for each edge. None if no test of the pair could be run.

@@ -58,7 +58,8 @@ def _format_graph(graph: GraphDocument, export_format: ExportFormat, undetermine
         case "causal-learn":
             return tables.format_matrix(variables, tables.build_causal_learn_matrix(variables, pairs))
         case "dagitty":
-            return text.format_dagitty(text.assign_names(variables, "dagitty"), pairs, graph.edges)
+            names = text.assign_names(variables, "dagitty")
+            return text.format_dagitty(names, pairs, graph.edges, graph.latent_variables or ())
         case "dot":
             return text.format_dot(
                 text.assign_names(variables, "dot"), pairs, graph.edges, graph.roster_version

@@ -67,9 +67,11 @@ def format_tetrad(
     return "\n".join(lines) + "\n"
 
 
-def format_dagitty(names: Mapping[str, str], pairs: Sequence[Pair], edges: Sequence[Edge]) -> str:
+def format_dagitty(
+    names: Mapping[str, str], pairs: Sequence[Pair], edges: Sequence[Edge], latent_variables: Sequence[str]
+) -> str:
     support = _map_support_attributes(edges)
-    lines = [_quote_text(name) for name in names.values()]
+    lines = [_quote_text(name) + " [latent]" * (item in latent_variables) for item, name in names.items()]
     for pair in pairs:
         symbol = _DAGITTY_EDGES[format_marks(pair.source_mark, pair.target_mark)]
         values = ({} if pair.status == "adjacent" else {"status": pair.status}) | support.get(pair, {})

@@ -143,6 +143,8 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     search_state: SearchState | msgspec.UnsetType = msgspec.UNSET
     # From test code version 8: the sites that the plan was derived from, and that are not in `sites`.
     outside_contributors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # From test code version 9: the members of `variables` without any test. `edges` is the PAG of the others.
+    latent_variables: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Versioned(msgspec.Struct):

@@ -1,6 +1,6 @@
 """Checks for separators that the challenges of the parents cannot reach."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import islice
 
 import numpy as np
@@ -47,34 +47,45 @@ def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]
 
 
 def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bool_]) -> Iterator[int]:
-    """`is_unobserved[a, b]`: a could be in a separator, and no site has it with b."""
+    """`is_unobserved[a, b]`: a could be in a separator, and no site has it with b.
+
+    If S and w separate x from y, the partial correlation of x and y given S is the product of those of w
+    with each of them. An unobserved factor can be as large as 1.
+    """
     (x, y, given, _), (is_linked, _, is_excluded) = test.key, evidence.neighbourhoods
-    is_candidate = ~(is_excluded[:, x] & is_excluded[:, y])
+    is_candidate, is_common = ~(is_excluded[:, x] & is_excluded[:, y]), is_linked[x] & is_linked[y]
 
-    def measure_link(variable: int, end: int) -> float:
-        """Return the larger of the plain and the partial correlation, or 1 if there is none."""
-        if is_unobserved[variable, end]:
+    def measure_correlation(first: int, second: int, members: Iterable[int]) -> float:
+        if is_unobserved[first, second]:
             return 1.0
-        members = [item for item in sorted(given) if item != variable and not is_unobserved[variable, item]]
-        return max(
-            compute_norm(compute_correlations(evidence.summary, variable, end, item))
-            for item in ((), members)
-        )
+        observed = [item for item in members if item != first and not is_unobserved[first, item]]
+        return compute_norm(compute_correlations(evidence.summary, first, second, observed))
 
-    def measure_path(variable: int) -> float:
-        return _EXPLAINED_RATIO * measure_link(variable, x) * measure_link(variable, y)
+    def measure_links(variable: int, members: frozenset[int]) -> list[float]:
+        """Return for each end the larger of the plain and the partial correlation."""
+        return [max(measure_correlation(variable, end, item) for item in ((), members)) for end in (x, y)]
+
+    def can_explain(variable: int, others: Sequence[int]) -> bool:
+        """`others` may join the set too, and are never observed with `variable`."""
+        # A common neighbour that is no parent may still precede an end. The separator then needs its causes.
+        added = frozenset(np.flatnonzero(is_common & is_candidate & is_linked[variable]).tolist()) - given
+        for members in dict.fromkeys([given, given | added, *(given | {item} for item in sorted(added))]):
+            effect = abs(test.effect) if members == given else measure_correlation(x, y, members)
+            links = [measure_links(item, members) for item in (variable, *others)]
+            if _EXPLAINED_RATIO * np.max(links, axis=0).prod() > effect:
+                return True
+        return False
 
     may_join = (is_linked[[x, y]] | is_unobserved[:, [x, y]].T) & is_candidate
     # Given a common neighbour, its other causes are joined to both ends.
-    is_spouse = is_linked[is_linked[x] & is_linked[y]].any(axis=0) & is_candidate
+    is_spouse = is_linked[is_common].any(axis=0) & is_candidate
     is_needed = may_join.all(axis=0) | (is_spouse & is_unobserved[:, [x, y]].any(axis=1))
     for variable in np.flatnonzero(is_needed).tolist():
         if is_unobserved[variable, [x, y]].any():
-            if measure_path(variable) > abs(test.effect):
+            if can_explain(variable, ()):
                 yield variable
         elif others := np.flatnonzero(may_join.any(axis=0) & is_unobserved[:, variable]).tolist():
-            links = [[measure_link(item, end) for end in (x, y)] for item in (variable, *others)]
-            if _EXPLAINED_RATIO * np.max(links, axis=0).prod() > abs(test.effect):
+            if can_explain(variable, others):
                 yield variable
 
 

@@ -47,6 +47,7 @@ def report_graph(
     conflicts, unlisted_count = reporter.list_conflicts()
     return SearchResult(
         variables=tuple(names[index] for index in problem.variables),
+        latent_variables=tuple(names[index] for index in _list_latent_variables(problem)),
         edges=tuple(edges),
         weakest_tests=tuple(weakest_tests),
         separated=tuple(separations.values()),
@@ -61,6 +62,11 @@ def report_graph(
     )
 
 
+def _list_latent_variables(problem: Problem) -> list[int]:
+    """No set can hold a variable without any test, so an edge may stand for a path through it."""
+    return [index for index in problem.variables.tolist() if not problem.is_observed[index].any()]
+
+
 def _list_notes(
     names: Sequence[str],
     problem: Problem,
@@ -71,7 +77,7 @@ def _list_notes(
     def join_variables(variables: Iterable[int]) -> str:
         return ", ".join(names[index] for index in variables)
 
-    if untested := join_variables(problem.variables[~problem.is_observed[problem.variables].any(axis=1)]):
+    if untested := join_variables(_list_latent_variables(problem)):
         yield f"Variables without any test, which count as hidden: {untested}."
     if groups := list_determined_groups(problem, marks.adjacencies.is_edge):
         yield (

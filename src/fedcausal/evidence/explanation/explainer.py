@@ -230,6 +230,12 @@ class PairExplainer:
             marks[1] = replace(marks[1], reason="For the same reason.", tests=(), premises=())
         stability = evidence.stabilities.get(edge.weakest_test.key) if edge.weakest_test else None
         paragraphs = wording.describe_edge(edge, self._graph.settings.algorithm)
+        if latent_variables := self._graph.latent_variables:
+            paragraphs = [
+                *paragraphs,
+                f"The edge may also stand for a path through {join_some_names(latent_variables)}. "
+                "A variable without any test is latent in this graph.",
+            ]
         explanation = self._start_explanation(
             pair.source, pair.target, edge.status, format_edge(pair), paragraphs
         )
