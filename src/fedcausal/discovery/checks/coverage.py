@@ -84,8 +84,9 @@ def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bo
         if is_unobserved[variable, [x, y]].any():
             if can_explain(variable, ()):
                 yield variable
-        elif others := np.flatnonzero(may_join.any(axis=0) & is_unobserved[:, variable]).tolist():
-            if can_explain(variable, others):
+        else:
+            others = np.flatnonzero(may_join.any(axis=0) & is_unobserved[:, variable]).tolist()
+            if others and can_explain(variable, others):
                 yield variable
 
 
