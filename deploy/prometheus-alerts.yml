@@ -33,6 +33,13 @@ groups:
         expr: max by (site) (fedcausal_site_is_online) == 0
         for: 1h
         annotations: {summary: "Site {{ $labels.site }} is not polling."}
+      - alert: FedcausalAuditFailing
+        expr: fedcausal_audit_is_failing == 1
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} cannot store its audit entries. Check its disk."}
+      - alert: FedcausalAuditNearQuota
+        expr: fedcausal_audit_stored_bytes > 0.8 * fedcausal_audit_quota_bytes
+        annotations: {summary: "The {{ $labels.category }} entries of the audit trail are near their quota. Export them with `fedcausal cluster audit --json`, or grow the volume."}
       - alert: FedcausalDiskLow
         expr: fedcausal_disk_free_bytes < 20e9
         annotations: {summary: "{{ $labels.instance }} has less than 20 GB free."}

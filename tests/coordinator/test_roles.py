@@ -20,6 +20,7 @@ ALLOWED_ROLES = {
     "auditor": {"auditor", "admin"},
     "analyst": {"analyst", "admin"},
     "admin": {"admin"},
+    "replica": set(),
     "public": {"anonymous", "site", "monitor", "viewer", "auditor", "analyst", "admin"},
 }
 ROUTES_BY_ROLE = {
@@ -28,6 +29,9 @@ ROUTES_BY_ROLE = {
         "GET /openapi.json",
         "POST /v1/cluster/accepted-rollbacks",
         "POST /v1/witness-reports",
+    ],
+    "replica": [
+        "GET /v1/replica/audit-blocks",
     ],
     "site": [
         "POST /v1/site/answers",
@@ -76,6 +80,7 @@ ROUTES_BY_ROLE = {
         "GET /v1/sites/{name}/ledger",
     ],
     "auditor": [
+        "GET /v1/audit/blocks",
         "GET /v1/identities",
     ],
     "analyst": [
@@ -133,7 +138,8 @@ def test_every_route_admits_exactly_its_roles(cluster, role):
             if role in ALLOWED_ROLES[required_role]:
                 assert response.status_code in (200, 204, 400, 404), (route, response.text)
             else:
-                assert response.status_code == (401 if role == "anonymous" else 403), (route, response.text)
+                is_unauthenticated = role == "anonymous" or required_role == "replica"
+                assert response.status_code == (401 if is_unauthenticated else 403), (route, response.text)
 
 
 def test_token_expires_and_a_rotation_repeats_its_lifetime(cluster, tmp_path):

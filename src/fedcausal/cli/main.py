@@ -17,6 +17,7 @@ from fedcausal.cli import (
     data,
     local,
     operator,
+    operator_audit,
     site,
 )
 from fedcausal.cli.analyst_output import print_line
@@ -62,6 +63,7 @@ app.command("dossier", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.write_do
 app.command("verify", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.verify_command)
 app.add_typer(site.site_app, name="site", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(data.dictionary_app, name="dictionary", rich_help_panel=_DEPLOYMENT_PANEL)
+operator.cluster_app.command("audit")(operator_audit.audit_command)
 operator.cluster_app.command("up")(local.cluster_up_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)

@@ -10,8 +10,10 @@ from pathlib import Path
 import httpx
 
 from fedcausal.api.bundle_signing import create_bundle_key
+from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.position_signer import PositionSigner
+from fedcausal.coordinator.replica_proofs import ReplicaProofs
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
@@ -54,6 +56,16 @@ class Node:
         self.upload_counts: Counter[str] = Counter()
         volume = self.log_config.data_directory if self.log_config.data_directory.exists() else directory
         self.site_quota = StorageQuota(compute_quota(shutil.disk_usage(volume).total))
+        self.replica_proofs = ReplicaProofs(
+            key_pair, self.authority_pem, lambda: self.store.log.get_status().members
+        )
+        # Outside the data directory, which an operator may empty.
+        self.audit_trail = AuditTrail(
+            directory / "audit",
+            self.settings.replica_id,
+            shutil.disk_usage(directory).total,
+            lambda: self.store.state.audited_writes,
+        )
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
         # See `create_client_context`.
@@ -85,6 +97,7 @@ class Node:
         self.services.stop()
         await self.peer_client.aclose()
         await self.store.log.stop()
+        await self.audit_trail.close()
 
     async def _wait_for_first_graph(self) -> None:
         await self.store.changes.wait_until(lambda: any(self.store.state.iterate_official_searches()))

@@ -14,6 +14,7 @@ import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from fedcausal.coordinator.api_monitor import monitor_peer_apis
+from fedcausal.coordinator.audit.copying import copy_peer_trails
 from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.listener import accept_connections
@@ -146,9 +147,16 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
             _HttpProtocol, node, config=config, server_state=server.server_state, app_state={}
         )
         accepting = asyncio.create_task(accept_connections(listener, create_protocol, config.ssl))
-        monitoring = asyncio.create_task(repeat_duty(monitor_peer_apis, node))
-        refreshing = asyncio.create_task(repeat_duty(_refresh_certificates, node.certificates))
-        rotating = asyncio.create_task(repeat_duty(node.rotate_bundle_key))
+        duties = [
+            asyncio.create_task(duty)
+            for duty in (
+                repeat_duty(monitor_peer_apis, node),
+                repeat_duty(_refresh_certificates, node.certificates),
+                repeat_duty(node.rotate_bundle_key),
+                repeat_duty(node.audit_trail.flush_periodically),
+                repeat_duty(copy_peer_trails, node),
+            )
+        ]
         logger.info(
             "replica started",
             extra={"replica_id": node.settings.replica_id, "url": node.settings.address.url},
@@ -156,7 +164,7 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         try:
             yield node
         finally:
-            for background_task in (refreshing, rotating, accepting, monitoring):
+            for background_task in (*duties, accepting):
                 background_task.cancel()
             await asyncio.wait([accepting])
             listener.close()

@@ -114,7 +114,7 @@ def _log_action(context: Context, action: str) -> None:
     logger.info(action, extra={"caller": context.caller, "target": context.path})
 
 
-@router.serve(api.GET_HEALTH, Consistency.LOCAL)
+@router.serve(api.GET_HEALTH, Consistency.LOCAL, is_routine=True)
 async def get_health(context: Context) -> api.Health:
     is_current = context.node.store.log.get_status().leader_id is not None and await has_quorum(context.node)
     status, rollback = describe_cluster(context.node), context.state.log.rollback
@@ -129,12 +129,12 @@ async def get_health(context: Context) -> api.Health:
     )
 
 
-@router.serve(api.GET_CLUSTER, Consistency.WITNESSED)
+@router.serve(api.GET_CLUSTER, Consistency.WITNESSED, is_routine=True)
 async def get_cluster(context: Context) -> api.ClusterStatus:
     return describe_cluster(context.node)
 
 
-@router.serve(api.GET_LINK_PROBE, Consistency.LOCAL)
+@router.serve(api.GET_LINK_PROBE, Consistency.LOCAL, is_routine=True)
 async def get_link_probe(context: Context) -> Response:
     return Response(bytes(PROBE_BYTES), media_type=_BINARY_TYPE)
 
@@ -154,6 +154,7 @@ async def invite_identity(context: Context, request: api.InviteRequest) -> None:
     if request.lifetime or request.role not in ("site", "analyst", "admin"):
         _require_format_9(context.state)
     name = context.path["name"]
+    context.audit.detail = f"role={request.role} lifetime={request.lifetime:.0f}"
     await context.commit(commands.InviteIdentity(name, request.role, request.token_hash, request.lifetime))
     _log_action(context, "identity invited")
 
@@ -163,6 +164,7 @@ async def rotate_token(context: Context, request: api.RotationRequest) -> None:
     if request.lifetime:
         _require_format_9(context.state)
     _require_write_order(context.state)
+    context.audit.detail = "" if request.lifetime is None else f"lifetime={request.lifetime:.0f}"
     await context.commit(commands.SetToken(context.path["name"], request.token_hash, request.lifetime))
     _log_action(context, "token rotated")
 
@@ -202,6 +204,7 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
                 restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
                 await asyncio.to_thread(_check_schedules, restored, current, dictionary)
         content = encode_canonical(dictionary)
+        context.audit.detail = f"digest={compute_digest(content)}"
         await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")
 
@@ -229,6 +232,7 @@ async def add_member(context: Context, request: api.MemberRequest) -> None:
     _check_membership_request(context)
     if log.get_status().members.get(replica_id, request.peer_address) != request.peer_address:
         raise InputError(f"replica {replica_id!r} is already a member, at another address")
+    context.audit.detail = f"url={request.url} replaces={request.replaces or ''}"
     # The URL comes first, so that clients can find the new member as soon as it can lead.
     await context.commit(commands.SetReplicaUrl(replica_id, request.url))
     if request.replaces:
@@ -266,6 +270,7 @@ async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> 
             f"the forced removal was signed at slot {request.applied_slot}, but the log is at slot "
             f"{status.applied_slot}; check `fedcausal cluster status` before repeating it"
         )
+    context.audit.detail = f"replica_ids={','.join(request.replica_ids)}"
     await log.force_remove_members(request.replica_ids)
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import time
+from contextlib import suppress
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from starlette.applications import Starlette
@@ -14,6 +15,7 @@ from starlette.routing import Mount, Route
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import (
     admin_routes,
+    audit_routes,
     fit_routes,
     graph_routes,
     rollback_routes,
@@ -21,6 +23,8 @@ from fedcausal.coordinator.http import (
     site_routes,
     web_app,
 )
+from fedcausal.coordinator.http.auditing import start_audit
+from fedcausal.coordinator.http.authentication import find_token_owner, read_token_hash
 from fedcausal.coordinator.http.large_responses import LargeResponses
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
@@ -33,12 +37,13 @@ from fedcausal.coordinator.http.routing import (
     handle_request,
 )
 from fedcausal.coordinator.node import Node
+from fedcausal.protocol.errors import UnavailableError
 
 
 def create_app(node: Node) -> Starlette:
     metrics, metrics_router, large_responses = Metrics(node), Router(), LargeResponses()
 
-    @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL)
+    @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL, is_routine=True)
     async def get_metrics(context: Context) -> Response:
         return Response(generate_latest(metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
@@ -48,6 +53,7 @@ def create_app(node: Node) -> Starlette:
         graph_routes.router,
         fit_routes.router,
         admin_routes.router,
+        audit_routes.router,
         rollback_routes.router,
         web_app.router,
         metrics_router,
@@ -84,12 +90,18 @@ def create_app(node: Node) -> Starlette:
     return Starlette(
         routes=[*routes, Route("/openapi.json", get_openapi_document), Mount("/", web_app.WebApp(node))],
         middleware=[web_app.CROSS_ORIGIN_MIDDLEWARE],
-        exception_handlers={HTTPException: _describe_routing_error},
+        exception_handlers={HTTPException: functools.partial(_describe_routing_error, node)},
     )
 
 
-async def _describe_routing_error(request: Request, error: Exception) -> Response:
+async def _describe_routing_error(node: Node, request: Request, error: Exception) -> Response:
     assert isinstance(error, HTTPException)
+    audit = start_audit(node, request)
+    with suppress(UnavailableError):
+        audit.identity = find_token_owner(
+            node.store.state, read_token_hash(node, request, may_be_forwarded=False)
+        )
+    node.audit_trail.record_entry(audit.build_entry(error.status_code))
     return build_json_response(
         {"detail": f"no endpoint serves this {request.method} request"}, error.status_code
     )

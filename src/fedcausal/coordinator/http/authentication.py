@@ -48,6 +48,15 @@ def find_caller(state: State, token_hash: str) -> Caller | None:
     return None
 
 
+def find_token_owner(state: State, token_hash: str) -> str:
+    """Return who has or last had the token, valid or not, or an empty string."""
+    if caller := find_caller(state, token_hash):
+        return caller.name
+    return next(
+        (name for name, item in state.identities.items() if item.previous_token_hash == token_hash), ""
+    )
+
+
 def authenticate_caller(state: State, token_hash: str) -> Caller:
     """A token that may be valid gets no 401: a site keeps trying, and a client tries the other replicas."""
     caller = find_caller(state, token_hash)

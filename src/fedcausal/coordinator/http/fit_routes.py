@@ -44,7 +44,9 @@ async def submit_fit(context: Context, request: FitRequest) -> FitEstimate:
             contents = list(map(encode_fit, new_fits))
             records = (_build_record(context, graph, *item) for item in zip(new_fits, contents, strict=True))
             context.check_authorization()
-            await context.node.get_leader().writer.commit_segments(SubmitFits(tuple(records)), contents)
+            await context.node.get_leader().writer.commit_segments(
+                SubmitFits(tuple(records)), contents, context.audit.build_entry()
+            )
             logger.info("fit submitted", extra={"caller": context.caller, "share": estimate.share})
     return replace(estimate, fits=tuple(context.state.fits[fit.plan.fit_id].status for fit in fits))
 

@@ -2,8 +2,8 @@
 
 import shutil
 from collections import Counter
-from collections.abc import Iterator
-from typing import get_args
+from collections.abc import Iterator, Mapping
+from typing import Any, get_args
 
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import GaugeMetricFamily
@@ -51,6 +51,7 @@ class Metrics:
                 "On the data volume.",
                 shutil.disk_usage(node.log_config.data_directory).free,
             ),
+            ("audit_is_failing", "1 while audit entries cannot be stored.", bool(node.audit_trail.error)),
             ("site_quota_bytes", "The most that one site may store.", node.site_quota.quota_bytes),
         ):
             yield GaugeMetricFamily(f"fedcausal_{name}", description, value=float(value or 0))
@@ -60,6 +61,9 @@ class Metrics:
             "certificate",
             node.certificates.expiry_times,
         )
+        trail = node.audit_trail
+        yield _build_gauge("audit_stored_bytes", "Of the audit trail.", "category", trail.stored_bytes)
+        yield _build_gauge("audit_quota_bytes", "Of the audit trail.", "category", trail.quotas)
         log_status = node.store.log.get_status()
         slow = {member: float(member in log_status.slow_members) for member in log_status.members}
         yield _build_gauge("replica_is_slow", "1 if its disk or link is slow, or it lags.", "replica", slow)
@@ -77,7 +81,7 @@ class Metrics:
         yield _build_gauge("site_stored_bytes", "The site's answers and ledger.", "site", stored)
 
 
-def _build_gauge(name: str, description: str, label: str, values: dict[str, float]) -> GaugeMetricFamily:
+def _build_gauge(name: str, description: str, label: str, values: Mapping[Any, float]) -> GaugeMetricFamily:
     gauge = GaugeMetricFamily(f"fedcausal_{name}", description, labels=[label])
     for label_value, value in values.items():
         gauge.add_metric([label_value], value)

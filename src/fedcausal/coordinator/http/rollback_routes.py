@@ -29,7 +29,7 @@ logger = logging.getLogger(__name__)
 router = Router()
 
 
-@router.serve(api.REPORT_POSITION, Consistency.LEADER, 2 * MAX_RECEIPT_BYTES)
+@router.serve(api.REPORT_POSITION, Consistency.LEADER, 2 * MAX_RECEIPT_BYTES, is_routine=True)
 async def report_position(context: Context, report: WitnessReport) -> WitnessReportOutcome:
     node = context.node
     await context.confirm_quorum()
@@ -75,10 +75,12 @@ async def accept_rollback(context: Context, request: api.RollbackAcceptance) -> 
             "accepting a rollback needs the signature of the cluster's authority; "
             "run `fedcausal cluster accept-rollback` on the machine that has authority.json"
         )
+    context.audit.identity = request.admin_name
     removed_ids = node.store.log.get_status().removed_members
     await node.get_leader().writer.commit(
         AcceptRollback(
             request.rollback_id, request.admin_name, request.token_hash, request.keeps_tokens, removed_ids
-        )
+        ),
+        audit_entry=context.audit.build_entry(),
     )
     logger.warning("rollback accepted", extra={"caller": request.admin_name})

@@ -1,7 +1,7 @@
 """What every request goes through: authentication, consistency, size limits and decoding."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
@@ -14,11 +14,13 @@ from starlette.requests import Request
 from starlette.responses import Response
 
 from fedcausal.api import site_messages
-from fedcausal.api.endpoints import REPLICAS_HEADER, Endpoint, check_name
+from fedcausal.api.endpoints import GET_LINK_PROBE, REPLICAS_HEADER, Endpoint, check_name
+from fedcausal.coordinator.http.auditing import RequestAudit, start_audit
 from fedcausal.coordinator.http.authentication import (
     UnauthenticatedError,
     authorize_caller,
     find_caller,
+    find_token_owner,
     read_token_hash,
 )
 from fedcausal.coordinator.http.bodies import (
@@ -110,6 +112,8 @@ class Context:
     caller: str
     token_hash: str
     path: dict[str, str]
+    headers: Mapping[str, str]
+    audit: RequestAudit
     # False if the state may be stale: without a quorum, or after a rollback.
     has_quorum: bool
     # Set for the write of an analyst or admin.
@@ -149,7 +153,9 @@ class Context:
     async def commit(self, command: Command, segment: bytes | None = None) -> None:
         """Apply the request's one command, unless a conflicting write may be newer than the request."""
         self.check_authorization()
-        await self.node.get_leader().writer.commit(command, segment, request=self.write_request)
+        await self.node.get_leader().writer.commit(
+            command, segment, request=self.write_request, audit_entry=self.audit.build_entry()
+        )
 
 
 # Takes the context and, if the endpoint has one, the request struct. Returns a Response, JSON bytes,
@@ -165,6 +171,15 @@ class Operation:
     max_body_bytes: int
     priority: Priority
     handler: Handler
+    # Programs poll it, and it returns no result of a study. The audit trail records only its refusals.
+    is_routine: bool = False
+
+    @property
+    def is_write(self) -> bool:
+        """Whether it is a user's request that can change the cluster."""
+        endpoint = self.endpoint
+        is_change = self.consistency is Consistency.LEADER or endpoint.role == "admin"
+        return is_change and endpoint.method != "GET" and endpoint.role != "site"
 
 
 class Router:
@@ -177,16 +192,29 @@ class Router:
         consistency: Consistency,
         max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
         priority: Priority = Priority.NORMAL,
+        is_routine: bool = False,
     ) -> Callable[[_Handler], _Handler]:
         def register_handler(handler: _Handler) -> _Handler:
-            self.operations.append(Operation(endpoint, consistency, max_body_bytes, priority, handler))
+            self.operations.append(
+                Operation(endpoint, consistency, max_body_bytes, priority, handler, is_routine)
+            )
             return handler
 
         return register_handler
 
 
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
-    response = await _build_response(node, operation, request)
+    audit, status = start_audit(node, request, operation.is_write), 500
+    try:
+        response = await _build_response(node, operation, request, audit)
+        status = response.status_code
+    except asyncio.CancelledError:
+        status = 503
+        raise
+    finally:
+        if _should_audit(operation, audit, status):
+            audit.identity = audit.identity or find_token_owner(node.store.state, audit.token_hash)
+            node.audit_trail.record_entry(audit.build_entry(status))
     if operation.endpoint.role not in (None, "site") and response.status_code != 401:
         response.headers[REPLICAS_HEADER] = ", ".join(node.store.get_member_urls().values())
         if _FORWARDED_HEADER in request.headers:
@@ -194,16 +222,35 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
     return response
 
 
-async def _build_response(node: Node, operation: Operation, request: Request) -> Response:
+def _should_audit(operation: Operation, audit: RequestAudit, status: int) -> bool:
+    if audit.is_forwarded:
+        return False
+    if status < 400:
+        return not operation.is_routine
+    if operation.is_routine or operation.endpoint.role == "site":
+        # Programs meet the other errors in every failover. Replicas probe each other without a token.
+        return status in (401, 403) and (operation.endpoint is not GET_LINK_PROBE or bool(audit.token_hash))
+    return True
+
+
+def _record_content(endpoint: Endpoint[Any, Any], audit: RequestAudit, content: bytes) -> None:
+    """The requests of other roles can hold secrets, so their handlers state the detail themselves."""
+    if endpoint.role in ("viewer", "auditor", "analyst"):
+        audit.record_content(content)
+
+
+async def _build_response(
+    node: Node, operation: Operation, request: Request, audit: RequestAudit
+) -> Response:
     try:
         if _should_forward(node, operation, request):
-            return await _forward_request(node, operation, request)
+            return await _forward_request(node, operation, request, audit)
         statement = (
             None if operation.consistency is Consistency.LOCAL else request.headers.get(POSITION_HEADER)
         )
         position = decode_statement(statement or "", LogPosition)
         context = await _build_context(
-            node, operation.endpoint.role, operation.consistency, request, position
+            node, operation.endpoint.role, operation.consistency, request, audit, position
         )
         response = _encode_result(operation.endpoint, await _schedule_handler(operation, context, request))
     except FedcausalError as error:
@@ -242,6 +289,7 @@ async def _call_handler(operation: Operation, context: Context, request: Request
         arguments = []
     elif endpoint.method == "GET":
         arguments = [decode_query(request, endpoint.request_type)]
+        _record_content(endpoint, context.audit, request.scope["query_string"])
     elif endpoint.role == "site" and request.query_params:
         service = context.node.get_leader().site_service
         upload = await receive_chunk(request, max_bytes, service, context.caller)
@@ -249,7 +297,8 @@ async def _call_handler(operation: Operation, context: Context, request: Request
             return _build_site_response(site_messages.UploadReceipt(len(upload.content)), 202)
         arguments = [decode_body(endpoint, await asyncio.to_thread(upload.read_body))]
     else:
-        arguments = [decode_body(endpoint, await read_body(request, max_bytes))]
+        arguments = [decode_body(endpoint, body := await read_body(request, max_bytes))]
+        _record_content(endpoint, context.audit, body)
     if _is_client_write(operation):
         context.write_request = _build_write_request(context, request, arguments)
     try:
@@ -332,19 +381,24 @@ def _should_forward(node: Node, operation: Operation, request: Request) -> bool:
     )
 
 
-async def _forward_request(node: Node, operation: Operation, request: Request) -> Response:
+async def _forward_request(
+    node: Node, operation: Operation, request: Request, audit: RequestAudit
+) -> Response:
     leader_url = node.get_leader_url()
-    await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request)
+    await _build_context(node, operation.endpoint.role, Consistency.LOCAL, request, audit)
     url, max_bytes = f"{leader_url}{request.scope['raw_path'].decode()}", operation.max_body_bytes
     # A site's body can be large, and the leader keeps the part of an upload that has arrived.
     is_site = operation.endpoint.role == "site"
     body = stream_body(request, max_bytes) if is_site else await read_body(request, max_bytes)
+    if isinstance(body, bytes) and operation.endpoint.request_type:
+        _record_content(operation.endpoint, audit, body)
     parameters = dict(request.query_params) if is_site else None
     headers = httpx.Headers(
         {
             name: request.headers.get(name, "")
             for name in ("Authorization", IDEMPOTENCY_HEADER, POSITION_HEADER)
         }
+        | audit.build_forwarding_headers(node)
         | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
         encoding="latin-1",
     )
@@ -378,12 +432,15 @@ async def _build_context(
     role: Role | None,
     consistency: Consistency,
     request: Request,
+    audit: RequestAudit,
     position: LogPosition | None = None,
 ) -> Context:
     """`position` is the one that the request presents. Only a report has its signature verified."""
-    token_hash = read_token_hash(node, request, may_be_forwarded=consistency is Consistency.LEADER)
+    token_hash = audit.token_hash = read_token_hash(
+        node, request, may_be_forwarded=consistency is Consistency.LEADER
+    )
     if role is None:
-        return Context(node, "", token_hash, {}, has_quorum=False)
+        return Context(node, "", token_hash, {}, request.headers, audit, has_quorum=False)
     if not token_hash:
         raise UnauthenticatedError("the request has no bearer token")
     # Its state is frozen, so it never learns of a revocation or a newer graph.
@@ -410,12 +467,19 @@ async def _build_context(
         if position.generation < state.log.generation:
             authorize_caller(state, token_hash, role)
         raise ReportRequiredError(f"the log lacks the request's {POSITION_HEADER}; send it to {REPORT_PATH}")
-    caller = authorize_caller(state, token_hash, role).name
+    caller = audit.identity = authorize_caller(state, token_hash, role).name
     if consistency in (Consistency.LEADER, Consistency.QUORUM):
         check_no_rollback(state)
     path = {key: check_name(value) for key, value in request.path_params.items()}
     context = Context(
-        node, caller, token_hash, path, is_current and not state.log.rollback, required_role=role
+        node,
+        caller,
+        token_hash,
+        path,
+        request.headers,
+        audit,
+        is_current and not state.log.rollback,
+        required_role=role,
     )
     context.check_search_id(path.get("search_id", ""))
     return context

@@ -17,7 +17,9 @@ def _define_endpoint(method: str, path: str, request_type: type | None) -> Endpo
     return Endpoint(method, path, "", request_type, None, "site")
 
 
-@router.serve(_define_endpoint("GET", messages.LEADER_PATH, messages.LeaderWatch), Consistency.LOCAL)
+@router.serve(
+    _define_endpoint("GET", messages.LEADER_PATH, messages.LeaderWatch), Consistency.LOCAL, is_routine=True
+)
 async def watch_leader(context: Context, watch: messages.LeaderWatch) -> messages.LeaderReport:
     def get_url() -> str:
         return node.settings.address.url if node.is_leading else node.get_leader_url() or ""
@@ -29,7 +31,7 @@ async def watch_leader(context: Context, watch: messages.LeaderWatch) -> message
     return messages.LeaderReport(get_url())
 
 
-@router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM)
+@router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM, is_routine=True)
 async def get_study(context: Context) -> messages.Study:
     dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
     # No site uses the tiers or the annotations, and a site of an earlier release cannot decode them.
@@ -41,12 +43,13 @@ async def get_study(context: Context) -> messages.Study:
     Consistency.LEADER,
     messages.MAX_OFFER_BYTES,
     Priority.BULK,
+    is_routine=True,
 )
 async def record_offer(context: Context, offer: messages.OrderedOffer) -> None:
     await context.node.get_leader().site_service.record_offer(context.caller, context.token_hash, offer)
 
 
-@router.serve(_define_endpoint("GET", messages.CONSENT_PATH, None), Consistency.QUORUM)
+@router.serve(_define_endpoint("GET", messages.CONSENT_PATH, None), Consistency.QUORUM, is_routine=True)
 async def get_consent(context: Context) -> messages.Consent:
     if (offer_state := context.state.sites[context.caller].offer) is None:
         return messages.Consent()
@@ -55,7 +58,11 @@ async def get_consent(context: Context) -> messages.Consent:
     return messages.Consent(tuple(sorted(names)), offer.allows_evidence_bundles)
 
 
-@router.serve(_define_endpoint("GET", messages.HISTORY_PATH, messages.HistoryRequest), Consistency.QUORUM)
+@router.serve(
+    _define_endpoint("GET", messages.HISTORY_PATH, messages.HistoryRequest),
+    Consistency.QUORUM,
+    is_routine=True,
+)
 async def get_history(context: Context, request: messages.HistoryRequest) -> messages.HistoryPage:
     if context.state.format_version < 7:
         raise NotFoundError("the replicas keep no site's history until all of them are upgraded")
@@ -76,7 +83,9 @@ async def record_history(context: Context, update: messages.HistoryUpdate) -> No
     await context.node.get_leader().site_service.record_history(context.caller, context.token_hash, update)
 
 
-@router.serve(_define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM)
+@router.serve(
+    _define_endpoint("GET", messages.LEDGER_PATH, LedgerRequest), Consistency.QUORUM, is_routine=True
+)
 async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
     page = await context.node.services.ledgers.read_page(context.caller, request.after)
     return replace(
@@ -100,6 +109,7 @@ async def append_ledger_entry(context: Context, entry: messages.EndorsedLedgerEn
     _define_endpoint("POST", messages.WORK_PATH, messages.WorkPoll),
     Consistency.LEADER,
     messages.MAX_POLL_BYTES,
+    is_routine=True,
 )
 async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkUpdate:
     update = await context.node.get_leader().site_service.poll_work(context.caller, poll)

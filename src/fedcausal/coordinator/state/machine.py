@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from fedcausal.api.audit import AuditEntry
 from fedcausal.coordinator.state.commands import (
     administration,
     fits,
@@ -38,6 +39,7 @@ from fedcausal.replication.interface import LiveSegments
 
 logger = logging.getLogger(__name__)
 
+_MAX_AUDITED_WRITE_COUNT = 1000
 _COMMAND_TYPES = [
     value
     for module in (administration, fits, plans, rollbacks, searches, signatures, sites)
@@ -59,6 +61,8 @@ class _Entry(msgspec.Struct, array_like=True):
     command: msgspec.Raw
     # From format 4, for the command of an analyst or admin.
     request: WriteRequest | None = None
+    # From format 9, for the command of a user.
+    audit_entry: AuditEntry | None = None
 
 
 class _Versioned(msgspec.Struct):
@@ -71,6 +75,7 @@ def encode_entry(
     segments: tuple[str, ...] = (),
     format_version: int = STATE_FORMAT_VERSION,
     request: WriteRequest | None = None,
+    audit_entry: AuditEntry | None = None,
 ) -> bytes:
     try:
         encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
@@ -79,7 +84,10 @@ def encode_entry(
     except (msgspec.ValidationError, OverflowError, UnicodeError) as error:
         raise InputError(f"{type(command).__name__} has an invalid value: {error}") from error
     request = request if format_version >= 4 else None
-    return msgspec.msgpack.encode(_Entry(format_version, time, segments, encoded_command, request))
+    audit_entry = audit_entry if format_version >= 9 else None
+    return msgspec.msgpack.encode(
+        _Entry(format_version, time, segments, encoded_command, request, audit_entry)
+    )
 
 
 def encode_state(state: State) -> bytes:
@@ -119,7 +127,7 @@ class CoordinatorStateMachine:
         command = _COMMAND_DECODER.decode(entry.command)
         self._later_entries.append((slot, payload))
         try:
-            _apply_command(self.state, command, entry.request)
+            _apply_command(self.state, command, entry.request, entry.audit_entry)
         except FedcausalError as error:
             return error
         except (LookupError, ArithmeticError, ValueError) as error:
@@ -169,19 +177,26 @@ class CoordinatorStateMachine:
         self._on_change()
 
 
-def _apply_command(state: State, command: Command, request: WriteRequest | None) -> None:
+def _apply_command(
+    state: State, command: Command, request: WriteRequest | None, audit_entry: AuditEntry | None
+) -> None:
     """A request whose key is known has been applied, so it succeeds without an effect."""
     if not command.is_allowed_after_rollback:
         check_no_rollback(state)
     if request is None:
         command.apply(state)
-    elif request.key not in state.writes.request_keys:
+    elif request.key in state.writes.request_keys:
+        return
+    else:
         paths = (request.path, *command.list_affected_paths())
         check_write_order(state.writes, request, paths)
         if state.format_version >= 5:
             check_not_refused(state.writes, request)
         command.apply(state)
         record_write(state.writes, request, paths)
+    if audit_entry:
+        state.audited_writes.append(audit_entry)
+        del state.audited_writes[:-_MAX_AUDITED_WRITE_COUNT]
 
 
 def _classify_segments(state: State) -> LiveSegments:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from fedcausal.api.audit import AuditEntry
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
 from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
@@ -326,6 +327,8 @@ class State(msgspec.Struct):
     plans: PlanState = PlanState()
     # By id, in order of submission.
     fits: dict[str, FitRecord] = {}
+    # Since format 9: the last applied writes of users, oldest first. Each replica adds them to its trail.
+    audited_writes: list[AuditEntry] = []
     format_version: int = STATE_FORMAT_VERSION
 
     @property

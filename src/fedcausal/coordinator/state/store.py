@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from fedcausal.api.audit import AuditEntry
 from fedcausal.api.site_messages import Offer, compute_dictionary_digest
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.base import Command
@@ -134,6 +135,7 @@ class Writer:
         segment: bytes | None = None,
         digest: str | None = None,
         request: WriteRequest | None = None,
+        audit_entry: AuditEntry | None = None,
     ) -> None:
         """Return once the command is applied, or raise its refusal. `digest` saves hashing `segment`.
 
@@ -143,20 +145,29 @@ class Writer:
         async with self._test_order_lock if isinstance(command, DecideTests) else nullcontext():
             if segment is not None and len(segment) > MAX_UNSTAGED_BYTES and request is None:
                 await self.store.log.stage_segment(segment, term=self.term)
-            result = self._append_command(command, () if segment is None else (segment,), digest, request)
+            result = self._append_command(
+                command, () if segment is None else (segment,), digest, request, audit_entry
+            )
         if error := await result:
             raise error
 
-    async def commit_segments(self, command: Command, segments: Sequence[bytes]) -> None:
+    async def commit_segments(
+        self, command: Command, segments: Sequence[bytes], audit_entry: AuditEntry | None = None
+    ) -> None:
         """Like `commit`, for a command that names several new segments."""
         for segment in segments:
             if len(segment) > MAX_UNSTAGED_BYTES:
                 await self.store.log.stage_segment(segment, term=self.term)
-        if error := await self._append_command(command, segments, None, None):
+        if error := await self._append_command(command, segments, None, None, audit_entry):
             raise error
 
     def _append_command(
-        self, command: Command, segments: Sequence[bytes], digest: str | None, request: WriteRequest | None
+        self,
+        command: Command,
+        segments: Sequence[bytes],
+        digest: str | None,
+        request: WriteRequest | None,
+        audit_entry: AuditEntry | None,
     ) -> asyncio.Future[Any]:
         digests = tuple(digest or compute_digest(content) for content in segments)
         state = self.store.state
@@ -168,7 +179,7 @@ class Writer:
                 "the replicas are being upgraded; repeat the request when all run one release"
             )
         format_version = STATE_FORMAT_VERSION if is_upgrade else state.format_version
-        payload = encode_entry(command, time.time(), digests, format_version, request)
+        payload = encode_entry(command, time.time(), digests, format_version, request, audit_entry)
         if len(payload) > MAX_PAYLOAD_BYTES:
             raise InputError(
                 f"{type(command).__name__} has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}"

@@ -1,0 +1,1 @@
+"""The audit trail: recording, storage, copying between replicas, and verification."""

@@ -1,0 +1,165 @@
+"""A replica's copy of all audit blocks, in SQLite. Several processes may share the file."""
+
+import logging
+import secrets
+import sqlite3
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+
+from fedcausal.api.audit import AuditCategory, BlockPage, BlockRequest, StoredBlock
+from fedcausal.protocol.errors import UnavailableError
+from fedcausal.protocol.files import create_directory
+
+logger = logging.getLogger(__name__)
+
+# Refusals are kept this long even over their quota, so that no flood displaces earlier ones.
+MIN_REFUSAL_RETENTION = 731 * 86400.0
+_PAGE_BYTES = 1 << 20
+# What a row takes besides its content: the other columns, and the three indexes.
+_ROW_OVERHEAD_BYTES = 250
+_MAX_DELETED_BLOCK_COUNT = 1000
+_SCHEMA = f"""
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+CREATE TABLE IF NOT EXISTS blocks (
+    number INTEGER PRIMARY KEY,
+    -- With it, a cursor matches no row of an older disk that has reused the number.
+    nonce TEXT NOT NULL,
+    category TEXT NOT NULL,
+    sealed_at REAL NOT NULL,
+    digest TEXT NOT NULL UNIQUE,
+    content BLOB NOT NULL
+);
+CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (sealed_at);
+CREATE INDEX IF NOT EXISTS blocks_by_category ON blocks (category, sealed_at);
+CREATE TABLE IF NOT EXISTS categories (name TEXT PRIMARY KEY, byte_count INTEGER, deleted_until REAL);
+INSERT OR IGNORE INTO categories VALUES ('change', 0, 0), ('access', 0, 0), ('refusal', 0, 0);
+CREATE TRIGGER IF NOT EXISTS count_insertion AFTER INSERT ON blocks BEGIN
+    UPDATE categories SET byte_count = byte_count + length(new.content) + {_ROW_OVERHEAD_BYTES}
+    WHERE name = new.category;
+END;
+CREATE TRIGGER IF NOT EXISTS count_deletion AFTER DELETE ON blocks BEGIN
+    UPDATE categories SET byte_count = byte_count - length(old.content) - {_ROW_OVERHEAD_BYTES}
+    WHERE name = old.category;
+END;
+CREATE TABLE IF NOT EXISTS cursors (replica_id TEXT PRIMARY KEY, cursor TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS recorded_writes (request_id TEXT PRIMARY KEY) WITHOUT ROWID;
+"""
+
+
+class AuditDatabase:
+    """Use it on one thread. Every method raises UnavailableError if the disk fails, and can be repeated."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+
+    def close(self) -> None:
+        if self._connection:
+            self._connection.close()
+        self._connection = None
+
+    def add_blocks(
+        self,
+        blocks: Iterable[StoredBlock],
+        request_ids: Iterable[str] = (),
+        cursors: Iterable[tuple[str, str]] = (),
+    ) -> None:
+        """Store the intact blocks, with the applied writes that they record or the peer's next cursor."""
+        with self._open_transaction() as connection:
+            deleted_until = dict(connection.execute("SELECT name, deleted_until FROM categories"))
+            connection.executemany(
+                "INSERT INTO blocks VALUES (NULL, ?, ?, ?, ?, ?) "
+                "ON CONFLICT (digest) DO UPDATE SET content = excluded.content "
+                "WHERE content != excluded.content",
+                [
+                    (secrets.token_hex(6), block.category, block.sealed_at, stored.digest, stored.content)
+                    for stored in blocks
+                    if (block := stored.verify_block()) and block.sealed_at > deleted_until[block.category]
+                ],
+            )
+            connection.executemany("INSERT OR IGNORE INTO recorded_writes VALUES (?)", zip(request_ids))
+            connection.executemany("INSERT OR REPLACE INTO cursors VALUES (?, ?)", cursors)
+
+    def get_cursor(self, replica_id: str) -> str:
+        with self._open_transaction() as connection:
+            return dict(connection.execute("SELECT * FROM cursors")).get(replica_id, "")
+
+    def find_recorded_writes(self, request_ids: Iterable[str]) -> set[str]:
+        with self._open_transaction() as connection:
+            query = "SELECT 1 FROM recorded_writes WHERE request_id = ?"
+            return {item for item in request_ids if connection.execute(query, (item,)).fetchone()}
+
+    def read_page(self, request: BlockRequest) -> BlockPage:
+        with self._open_transaction() as connection:
+            blocks, cursor, byte_count = [], request.cursor, 0
+            rows = connection.execute(
+                "SELECT number, nonce, digest, CAST(content AS BLOB) FROM blocks NOT INDEXED "
+                "WHERE number >= ? AND sealed_at >= ? ORDER BY number",
+                (_find_first_number(connection, request), request.since),
+            )
+            for number, nonce, digest, content in rows:
+                blocks.append(StoredBlock(digest, content))
+                cursor, byte_count = f"{number}-{nonce}", byte_count + len(content) + _ROW_OVERHEAD_BYTES
+                if byte_count >= _PAGE_BYTES:
+                    break
+            rows.close()
+            query = "SELECT name, deleted_until FROM categories WHERE deleted_until > 0"
+            return BlockPage(blocks, cursor, byte_count >= _PAGE_BYTES, dict(connection.execute(query)))
+
+    def enforce_quotas(self, quotas: Mapping[AuditCategory, int]) -> dict[AuditCategory, int]:
+        """Delete the oldest blocks of a category that exceeds its quota. Return the bytes by category."""
+        with self._open_transaction() as connection:
+            for category, quota_bytes in quotas.items():
+                cutoff = time.time() - MIN_REFUSAL_RETENTION if category == "refusal" else float("inf")
+                for _ in range(_MAX_DELETED_BLOCK_COUNT):
+                    if _count_bytes(connection)[category] <= quota_bytes:
+                        break
+                    if not _delete_oldest_block(connection, category, cutoff):
+                        break
+            return _count_bytes(connection)
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        try:
+            if self._connection is None:
+                create_directory(self._path.parent, mode=0o700)
+                self._connection = sqlite3.connect(self._path)
+                self._connection.executescript(_SCHEMA)
+            with self._connection:
+                yield self._connection
+        except (sqlite3.Error, OSError) as error:
+            self.close()
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in (
+                sqlite3.SQLITE_CORRUPT,
+                sqlite3.SQLITE_NOTADB,
+            ):
+                # The new file has no cursors, so the replica copies every block from its peers again.
+                kept_path = self._path.with_name(f"{self._path.name}.corrupt-{time.time_ns()}")
+                self._path.rename(kept_path)
+                logger.warning("the audit trail was corrupt", extra={"kept_path": str(kept_path)})
+            raise UnavailableError(f"cannot use the audit trail in {self._path}: {error}") from error
+
+
+def _find_first_number(connection: sqlite3.Connection, request: BlockRequest) -> int:
+    query = "SELECT number + 1 FROM blocks WHERE number = ? AND nonce = ?"
+    if row := connection.execute(query, request.cursor.partition("-")[::2]).fetchone():
+        return row[0]
+    query = "SELECT min(number) FROM blocks INDEXED BY blocks_by_time WHERE sealed_at >= ?"
+    return connection.execute(query, (request.since,)).fetchone()[0] or 1 << 62
+
+
+def _count_bytes(connection: sqlite3.Connection) -> dict[AuditCategory, int]:
+    return dict(connection.execute("SELECT name, byte_count FROM categories"))
+
+
+def _delete_oldest_block(connection: sqlite3.Connection, category: AuditCategory, cutoff: float) -> bool:
+    query = (
+        "SELECT number, sealed_at FROM blocks WHERE category = ? AND sealed_at < ? ORDER BY sealed_at LIMIT 1"
+    )
+    if row := connection.execute(query, (category, cutoff)).fetchone():
+        connection.execute("DELETE FROM blocks WHERE number = ?", row[:1])
+        connection.execute("UPDATE categories SET deleted_until = ? WHERE name = ?", (row[1], category))
+    return row is not None

@@ -1,0 +1,163 @@
+"""Records one process's audit entries. A request only appends to a list, and one thread does the rest."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from fedcausal.api.audit import (
+    AuditBlock,
+    AuditCategory,
+    AuditEntry,
+    BlockPage,
+    BlockRequest,
+    StoredBlock,
+    compress_entries,
+)
+from fedcausal.coordinator.audit.database import AuditDatabase
+from fedcausal.coordinator.audit.limiter import RefusalLimiter
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import UnavailableError
+
+logger = logging.getLogger(__name__)
+_Result = TypeVar("_Result")
+
+FLUSH_INTERVAL = 0.5
+# Seconds between the entries that count refusals: within their quota, and over it.
+_COUNT_INTERVAL, _OVER_QUOTA_COUNT_INTERVAL = 60.0, 3600.0
+_QUOTA_CHECK_INTERVAL = 10.0
+# Of the volume's size. Changes have no quota.
+_VOLUME_SHARES: dict[AuditCategory, float] = {"access": 0.1, "refusal": 0.02}
+# What waits for a failing disk. Beyond it the oldest blocks are dropped, which leaves a gap in their chains.
+_MAX_UNSAVED_BYTES = 64 << 20
+
+
+class ChainWriter:
+    def __init__(self, replica_id: str, category: AuditCategory) -> None:
+        self._last_block = AuditBlock(replica_id, secrets.token_hex(8), category, -1, "", 0.0, 0.0, b"")
+        self._last_digest = ""
+
+    def seal_block(self, entries: list[AuditEntry]) -> StoredBlock:
+        last = self._last_block
+        self._last_block = msgspec.structs.replace(
+            last,
+            index=last.index + 1,
+            previous_digest=self._last_digest,
+            previous_sealed_at=last.sealed_at,
+            sealed_at=max(last.sealed_at, *(entry.time for entry in entries)),
+            compressed_entries=compress_entries(entries),
+        )
+        content = msgspec.msgpack.encode(self._last_block)
+        self._last_digest = compute_digest(content)
+        return StoredBlock(self._last_digest, content)
+
+
+class AuditTrail:
+    def __init__(
+        self,
+        directory: Path,
+        replica_id: str,
+        volume_bytes: int,
+        list_applied_writes: Callable[[], Sequence[AuditEntry]],
+    ) -> None:
+        """`list_applied_writes` returns the replicated state's recent entries, oldest first."""
+        self.quotas = {category: int(share * volume_bytes) for category, share in _VOLUME_SHARES.items()}
+        self.stored_bytes: dict[AuditCategory, int] = {}
+        # Why the last flush failed.
+        self.error = ""
+        self._replica_id = replica_id
+        self._list_applied_writes = list_applied_writes
+        self._database = AuditDatabase(directory / "trail.sqlite3")
+        # Its own thread, so that a slow disk occupies none of those that the log uses.
+        self._executor = ThreadPoolExecutor(1, thread_name_prefix="audit")
+        self._limiter = RefusalLimiter(time.monotonic())
+        self._pending_entries: dict[AuditCategory, list[AuditEntry]] = defaultdict(list)
+        self._last_write_id = ""
+        self._counted_at, self._quotas_checked_at = time.monotonic(), -float("inf")
+        # Only the executor's thread uses these.
+        self._chains: dict[AuditCategory, ChainWriter] = {}
+        self._unsaved_blocks: deque[StoredBlock] = deque()
+
+    def record_entry(self, entry: AuditEntry) -> None:
+        if entry.status < 400:
+            self._pending_entries["change" if entry.request_id else "access"].append(entry)
+        elif self._limiter.admit_entry(entry, time.monotonic()):
+            self._pending_entries["refusal"].append(entry)
+
+    async def flush_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(FLUSH_INTERVAL)
+            interval = _OVER_QUOTA_COUNT_INTERVAL if self._limiter.is_over_quota else _COUNT_INTERVAL
+            await self.flush_entries(includes_counts=time.monotonic() - self._counted_at >= interval)
+            if time.monotonic() - self._quotas_checked_at >= _QUOTA_CHECK_INTERVAL:
+                await self.enforce_quotas()
+
+    async def flush_entries(self, includes_counts: bool = True) -> None:
+        """If the disk fails, set `error` and keep the blocks for the next call."""
+        if includes_counts:
+            self._pending_entries["refusal"] += self._limiter.take_counts(time.time())
+            self._counted_at = time.monotonic()
+        entries, self._pending_entries = self._pending_entries, defaultdict(list)
+        applied_writes = reversed(self._list_applied_writes())
+        writes = list(takewhile(lambda entry: entry.request_id != self._last_write_id, applied_writes))[::-1]
+        if writes:
+            self._last_write_id = writes[-1].request_id
+        if not (writes or any(entries.values()) or self.error):
+            return
+        try:
+            # The entries exist nowhere else, so a cancellation must not withdraw the call.
+            await asyncio.shield(self._run_in_thread(self._save_entries, entries, writes))
+            self.error = ""
+        except UnavailableError as error:
+            if not self.error:
+                logger.warning("audit entries wait in memory", extra={"error": str(error)})
+            self.error = str(error)
+
+    async def enforce_quotas(self) -> None:
+        self._quotas_checked_at = time.monotonic()
+        self.stored_bytes = await self._run_in_thread(self._database.enforce_quotas, self.quotas)
+        self._limiter.is_over_quota = self.stored_bytes["refusal"] > self.quotas["refusal"]
+
+    async def read_page(self, request: BlockRequest) -> BlockPage:
+        return await self._run_in_thread(self._database.read_page, request)
+
+    async def get_cursor(self, replica_id: str) -> str:
+        return await self._run_in_thread(self._database.get_cursor, replica_id)
+
+    async def add_page(self, replica_id: str, page: BlockPage) -> None:
+        await self._run_in_thread(self._database.add_blocks, page.blocks, (), [(replica_id, page.cursor)])
+
+    async def close(self) -> None:
+        await self.flush_entries()
+        await self._run_in_thread(self._database.close)
+        self._executor.shutdown(wait=False)
+
+    def _run_in_thread(self, function: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
+        return asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    def _save_entries(self, entries: dict[AuditCategory, list[AuditEntry]], writes: list[AuditEntry]) -> None:
+        """A restart replays applied writes. One that is recorded twice is harmless: readers join by id."""
+        request_ids = [entry.request_id for entry in writes]
+        try:
+            recorded_ids = self._database.find_recorded_writes(request_ids)
+        except UnavailableError:
+            recorded_ids = set()
+        entries["change"] += [entry for entry in writes if entry.request_id not in recorded_ids]
+        for category, category_entries in entries.items():
+            if category_entries:
+                if category not in self._chains:
+                    self._chains[category] = ChainWriter(self._replica_id, category)
+                self._unsaved_blocks.append(self._chains[category].seal_block(category_entries))
+        byte_count = sum(len(block.content) for block in self._unsaved_blocks)
+        while byte_count > _MAX_UNSAVED_BYTES:
+            byte_count -= len(self._unsaved_blocks.popleft().content)
+        self._database.add_blocks(self._unsaved_blocks, request_ids)
+        self._unsaved_blocks.clear()
