@@ -73,7 +73,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=4.0)
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
-    os.environ["no_proxy"] = "127.0.0.1"
+    os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         addresses = [ReplicaAddress("127.0.0.1", reserve_port(stack), reserve_port(stack)) for _ in range(3)]
