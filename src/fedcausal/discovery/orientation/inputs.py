@@ -68,6 +68,8 @@ def convert_skeleton(
             elif status != "never_observed":
                 is_edge[cell], is_adjacent[cell] = True, status == "adjacent"
                 is_dependent[cell] = status == "adjacent" or skeleton.tests[x, y].verdict == Verdict.DEPENDENT
+                # The facts come from moment tests.
+                is_dependent[cell] &= (x, y) not in skeleton.confounded_pairs
         for y, others in by_child.items():
             is_given[:] = False
             for x in others:

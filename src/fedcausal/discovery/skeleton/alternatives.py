@@ -64,11 +64,12 @@ def list_alternative_sets(
     ]
     # The pooled matrix cannot predict the path through a variable that shares a product with one end.
     biased = [
-        given | {item}
-        for item in omitted_terms.list_fellow_effects(x, y)
+        extended
+        for item, factors in omitted_terms.list_fellow_effects(x, y).items()
         if is_added[item]
         and item not in given
-        and omitted_terms.predict_bias(x, y, given | {item}) > parameters.SHIFT_TOLERANCE * abs(test.effect)
+        and omitted_terms.predict_bias(x, y, extended := given | factors | {item})
+        > parameters.SHIFT_TOLERANCE * abs(test.effect)
     ]
     # It mispredicts the path through a selectively recorded parent too, but has the unadjusted correlation.
     is_null = abs(matrix[starts[x], starts[y]]) < parameters.INDEPENDENT_Z * errors[starts[x], starts[y]]

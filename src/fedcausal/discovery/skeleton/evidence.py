@@ -56,7 +56,7 @@ class Evidence:
         indices = [key.regression for key in self.parent_keys if key.regression is not None]
         return OmittedTerms(self.tester, self.order, indices)
 
-    def _run_moment_tests(self, keys: Sequence[TestKey]) -> list[Test]:
+    def _run_tests(self, keys: Sequence[TestKey]) -> list[Test]:
         return list(map(self.omitted_terms.widen_test, self.tester.run_tests(keys)))
 
     @cached_property
@@ -87,13 +87,13 @@ class Evidence:
             for index, y in enumerate(self.order)
             for key in list_moment_keys(self.summary, self.order[:index], y, self.parents[y])
         ]
-        return {test.key.pair: test for test in self._run_moment_tests(keys)}
+        return {test.key.pair: test for test in self._run_tests(keys)}
 
     @cached_property
     def parent_tests(self) -> Mapping[Pair, Test]:
         """The deciding test of each pair given the parents of its later variable."""
         tests, family_tests = self.moment_tests, dict[Pair, Test]()
-        for test in self.tester.run_tests(self.parent_keys):
+        for test in self._run_tests(self.parent_keys):
             family_tests[test.key.pair] = choose_test(family_tests.get(test.key.pair, test), test)
         return tests | {pair: choose_test(tests[pair], test) for pair, test in family_tests.items()}
 
@@ -158,9 +158,9 @@ class Evidence:
         keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
         keys = [key for key in keys if not self._is_contradicted(key)]
         family_tests, challenges = defaultdict(list), defaultdict(list)
-        for test in self.tester.run_tests(self.challenge_keys):
+        for test in self._run_tests(self.challenge_keys):
             family_tests[test.key.pair].append(test)
-        for test in self._run_moment_tests(keys):
+        for test in self._run_tests(keys):
             pair, given = test.key.pair, test.key.given
             changed = given ^ self.tests[pair].key.given
             # The repair round may have changed the parents, after it fixed the sets.

@@ -1,13 +1,14 @@
-"""The terms that families have measured and moment tests omit, and the bias that they leave in those tests.
+"""The terms that some family has measured and another test omits, and the bias that they leave in that test.
 
 Such a term is a product of two conditioners, or a contrast of an irregular ordinal one. If it acts on both
-ends, or on one end and on another conditioner, it is a hidden common cause for a moment test.
+ends, or on one end and on another conditioner, it is a hidden common cause for a test without it.
 See journal/hard-cases.md.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from functools import cache
 
 import numpy as np
 
@@ -34,9 +35,10 @@ class OmittedTerms:
     def __init__(self, tester: Tester, order: Sequence[int], regression_indices: Iterable[int]) -> None:
         """Of the regressions at `regression_indices`, each child's latest with the most members counts."""
         self._summary, regressions = tester.summary, tester.regressions
+        self._get_term_effects = cache(tester.get_term_effects)
         ranked = sorted(set(regression_indices), key=lambda index: (len(regressions[index].members), index))
         latest = {regressions[index].child: index for index in ranked}
-        effects = {child: tester.get_term_effects(index) for child, index in sorted(latest.items())}
+        effects = {child: self._get_term_effects(index) for child, index in sorted(latest.items())}
         strongest = defaultdict[Term, float](float)
         for term, value in (item for own in effects.values() for item in own.items()):
             is_contrast = (
@@ -57,6 +59,7 @@ class OmittedTerms:
             child: math.sqrt(math.fsum(value**2 for term, value in own.items() if len(term) == 2))
             for child, own in effects.items()
         }
+        self._terms = list(strongest)
         self._factors = [frozenset(feature.variable for feature in term) for term in strongest]
         # Shape (term, variable): the correlation, directly and through the variable's parents.
         self._loadings = np.zeros((len(strongest), len(order)))
@@ -76,16 +79,27 @@ class OmittedTerms:
         self._loadings *= np.abs(self._loadings) > _MIN_LOADING
         self._own_rows = [np.flatnonzero(column).tolist() for column in self._loadings.T]
 
-    def list_fellow_effects(self, x: int, y: int) -> list[int]:
-        """Return the other variables that share a term with `x` or `y`."""
-        is_affected = self._loadings[self._own_rows[x] + self._own_rows[y]].any(axis=0)
-        return [variable for variable in np.flatnonzero(is_affected).tolist() if variable not in (x, y)]
+    def list_fellow_effects(self, x: int, y: int) -> dict[int, frozenset[int]]:
+        """Return each other variable that shares a term with `x` or `y`, with the strongest one's factors."""
+        rows = [row for row in self._own_rows[x] + self._own_rows[y] if self._factors[row].isdisjoint((x, y))]
+        loadings = np.abs(self._loadings[rows])
+        paths = loadings * loadings[:, [x, y]].max(axis=1, keepdims=True)
+        return {
+            variable: self._factors[rows[int(paths[:, variable].argmax())]]
+            for variable in np.flatnonzero(paths.any(axis=0)).tolist()
+            if variable not in (x, y)
+        }
 
-    def predict_bias(self, x: int, y: int, given: frozenset[int]) -> float:
-        """Return about how much the terms of members of `given` move the partial correlation."""
+    def predict_bias(self, x: int, y: int, given: frozenset[int], regression: int | None = None) -> float:
+        """Return about how much the terms of members of `given` move the partial correlation.
+
+        A test in the family of `regression` adjusts for that family's own terms.
+        """
         rows = [
             row for row in sorted({*self._own_rows[x], *self._own_rows[y]}) if self._factors[row] <= given
         ]
+        if rows and regression is not None:
+            rows = [row for row in rows if self._terms[row] not in self._get_term_effects(regression)]
         if not rows:
             return 0.0
         summary, variables = self._summary, sorted(given)
@@ -99,14 +113,15 @@ class OmittedTerms:
         variances = np.maximum(1 - explained.diagonal()[2:], _MIN_RESIDUAL_SHARE)
         return min(float(np.abs(residuals[:, 0] * residuals[:, 1] / variances).sum()), 1.0)
 
+    def explains_effect(self, test: Test) -> bool:
+        """Return whether the predicted bias could be the whole effect of a test that `widen_test` returned."""
+        bias = _BIAS_RATIO * self.predict_bias(*test.key)
+        return test.verdict != Verdict.DEPENDENT and bias > max(abs(test.effect) / 2, test.error)
+
     def widen_test(self, test: Test) -> Test:
-        """Add the predicted bias to a moment test, which loses a verdict that the bias could have caused."""
+        """Add the predicted bias to a test, which loses a verdict that the bias could have caused."""
         x, y, given, regression = test.key
-        if (
-            regression is not None
-            or test.verdict == Verdict.UNTESTABLE
-            or not (bias := self.predict_bias(x, y, given))
-        ):
+        if test.verdict == Verdict.UNTESTABLE or not (bias := self.predict_bias(x, y, given, regression)):
             return test
         misfit = test.lack_of_fit + _BIAS_RATIO * bias
         if test.verdict == Verdict.DEPENDENT:

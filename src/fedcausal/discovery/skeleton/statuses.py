@@ -38,6 +38,8 @@ class Skeleton:
     bounds: Mapping[Pair, float]
     # For each unresolved pair.
     findings: Mapping[Pair, Sequence[Finding[TestKey]]]
+    # The joined pairs whose moment test may show only a term that acts on both ends, such as a product.
+    confounded_pairs: frozenset[Pair] = frozenset()
 
 
 def decide_skeleton(
@@ -75,6 +77,11 @@ def decide_skeleton(
             unresolved[pair] = [Finding(pair, UnresolvedReason.PARENTS, (tests[pair].key,))]
             statuses[pair], tests[pair] = "unresolved", first
             del bounds[pair]
+    confounded_pairs = frozenset(
+        pair
+        for pair, status in statuses.items()
+        if status != "separated" and evidence.omitted_terms.explains_effect(evidence.moment_tests[pair])
+    )
     return Skeleton(
-        evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved
+        evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved, confounded_pairs
     )
