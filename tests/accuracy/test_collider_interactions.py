@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from testbed.accuracy_harness import Case, find_errors, search_case
-from tests.accuracy.test_known_errors import mark_open
 
 ROW_COUNTS = (400_000,) * 4
 EDGES = (
@@ -78,16 +77,19 @@ def test_treatment_edge_that_the_interaction_cancels_is_not_separated():
     assert "missed" not in find_case_errors(42108, male_slope=0.3)
 
 
-@pytest.mark.parametrize(
-    "seed", [42101, pytest.param(335, marks=mark_open("marks read moment tests, which omit the product"))]
-)
+@pytest.mark.parametrize("seed", [42101, 335])
 def test_interaction_gives_no_arrowhead_at_a_treatment_with_a_weak_effect(seed):
     assert "wrong_marks" not in find_case_errors(seed, (40_000,) * 4, treatment_slope=-0.125)
 
 
-@mark_open("the order puts the outcome before the treatment, so no family conditions on the treatment")
 def test_interaction_gives_no_false_edge_beside_a_treatment_with_a_weak_effect():
     assert "false" not in find_case_errors(503, (40_000,) * 4, treatment_slope=-0.125)
+
+
+def test_interaction_does_not_join_a_treatment_without_an_effect_to_the_outcome():
+    case = Case(create_case(treatment_slope=0).generate, EDGES.replace("treatment>density", ""))
+    for seed in range(1, 7):
+        assert find_errors(case, search_case(case, (40_000,) * 4, seed).graph).keys() <= {"unresolved"}
 
 
 @pytest.mark.parametrize("seed", [45006, 45012])

@@ -69,13 +69,7 @@ def test_discrete_network_has_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param("exclusive_or", marks=mark_open("every pair of an exclusive or is independent")),
-        "collider_product",
-    ],
-)
+@pytest.mark.parametrize("name", ["exclusive_or", "collider_product"])
 def test_cause_without_a_main_effect_is_not_separated(name):
     for seed in range(1, 9):
         assert "missed" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM, seed).graph)

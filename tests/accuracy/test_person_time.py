@@ -1,5 +1,7 @@
 """Events and counts with unequal follow-up, and dates."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -55,19 +57,18 @@ def create_date_case(year_count):
     return Case(generate_columns, "day>x day>y", dates=("day",))
 
 
-@pytest.mark.parametrize(
-    "year_count",
-    [
-        3,
-        20,
-        32,
-        45,
-        pytest.param(
-            60,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a profile has too few bins"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("year_count", [3, 20, 32, 45, 50, 60, 100])
 def test_season_of_a_date_gives_no_false_claim(year_count):
     case = create_date_case(year_count)
     assert find_errors(case, search_case(case, (100_000,) * 3).graph).keys() <= {"unresolved"}
+
+
+def test_season_of_a_long_date_is_adjacent_to_its_effects():
+    case = create_date_case(80)
+    errors = find_errors(case, search_case(case, (100_000,) * 3).graph)
+    assert errors in ({}, {"unresolved": ["x-y (no edge)"]})
+
+
+def test_cycle_with_38_periods_of_a_variable_that_is_no_date_gives_no_error():
+    case = replace(create_date_case(38), dates=())
+    assert find_errors(case, search_case(case, (100_000,) * 3).graph) == {}

@@ -4,10 +4,13 @@ from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cached_property
+from itertools import compress
 
 import numpy as np
 
+from fedcausal.independence.added_cohorts import find_contradicted_records, find_export_strata
 from fedcausal.independence.description import TestDescription, describe_estimates
+from fedcausal.independence.family import parameters
 from fedcausal.independence.family.engine import FamilyEngine
 from fedcausal.independence.kernel.batch import BatchRunner
 from fedcausal.independence.moment.annotation import annotate_records
@@ -25,7 +28,7 @@ from fedcausal.independence.moment.shapes import extend_target_slots, find_irreg
 from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments
 from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
-from fedcausal.independence.records import RECORD_DTYPE, Records
+from fedcausal.independence.records import CANNOT_CONFIRM, RECORD_DTYPE, Records, compute_errors
 from fedcausal.independence.strata import select_strata
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.errors import InputError
@@ -114,6 +117,7 @@ class TestEngine:
             records[rows] = runner.compute_records(batch.select_rows(rows))
         self._apply_derivations(batch, records)
         annotate_records(self.summary, batch, records)
+        self._flag_contradicted_tests(batch, records)
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:
@@ -134,6 +138,18 @@ class TestEngine:
                 annotate_records(self.summary, batch.select_rows(np.full(len(others), row)), others)
         return [descriptions[row] for row in range(len(keys))]
 
+    def _flag_contradicted_tests(self, batch: TestBatch, records: Records) -> None:
+        """Repeat the significant tests on the full exports alone, if any site has additions."""
+        if (is_export := find_export_strata(self.strata)).all():
+            return
+        significant = np.flatnonzero(records["effect"] > parameters.INDEPENDENT_Z * compute_errors(records))
+        for own_rows, runner in self._assign_runners(batch.select_rows(significant)):
+            rows, strata = significant[own_rows], list(compress(runner.strata, is_export))
+            export_runner = replace(runner, strata=strata, sites=runner.sites[is_export])
+            export_records = export_runner.compute_records(batch.select_rows(rows))
+            is_contradicted = find_contradicted_records(records[rows], export_records)
+            records["limitations"][rows[is_contradicted]] |= CANNOT_CONFIRM
+
     def _learn_shapes(self) -> dict[int, LearnedShapes]:
         dictionary, cohorts = self.roster.dictionary, [stratum.cohort for stratum in self.strata]
         keys = [AnswerKey(item.site_name, item.cohort.cohort_id, ProfileQuery()) for item in self.strata]
@@ -143,7 +159,10 @@ class TestEngine:
         ]
         derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
         learned = {
-            variable: learn_shapes([item[variable] for item in profiles if variable in item])
+            variable: learn_shapes(
+                [item[variable] for item in profiles if variable in item],
+                dictionary.names[variable] in dictionary.dates,
+            )
             for variable in sorted(set().union(*profiles) - derived)
             if self.site_variables[:, variable].any()
         }

@@ -9,6 +9,7 @@ from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.protocol.tester import Verdict
 
@@ -23,6 +24,25 @@ def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         test = evidence.tests[x, y]
         if test.verdict == Verdict.INDEPENDENT and partner in test.key.given:
             yield Finding((x, y), UnresolvedReason.PRODUCT, (test.key,), partner)
+
+
+def check_screened_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """Three variables are dependent together although some pair of them is not, as in an exclusive or.
+
+    Any of the three can be the effect of the other two, unless the knowledge says which is last.
+    """
+    for index, regression in evidence.tester.regressions.items():
+        y, effects = (
+            regression.child,
+            evidence.tester.get_term_effects(index) if regression.screened_products else {},
+        )
+        for a, b in sorted(regression.screened_products):
+            if abs(effects.get((FeatureId(a, 0), FeatureId(b, 0)), 0.0)) > parameters.MIN_STRONG_PRODUCT:
+                is_last = evidence.knowledge.must_precede[[a, b], y].all()
+                for first, second, third in ((a, y, b), (b, y, a), (a, b, y))[: 3 - is_last]:
+                    test = evidence.tests[evidence.sort_pair(first, second)]
+                    if test.verdict == Verdict.INDEPENDENT:
+                        yield Finding(test.key.pair, UnresolvedReason.PRODUCT, (test.key,), third)
 
 
 def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:

@@ -12,6 +12,7 @@ from fedcausal.discovery.checks.nonadditive import (
     check_higher_products,
     check_joint_causes,
     check_product_factors,
+    check_screened_products,
     check_squares,
 )
 from fedcausal.discovery.checks.separations import find_separating_challenge
@@ -224,6 +225,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_derived_effects,
     check_selectors,
     check_product_factors,
+    check_screened_products,
     check_higher_products,
     check_joint_causes,
     check_squares,

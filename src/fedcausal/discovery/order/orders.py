@@ -23,6 +23,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
+from fedcausal.protocol.family_queries import Spline
 
 # The number of samples whose parents are fitted.
 _GRAPH_COUNT = 48
@@ -121,6 +122,12 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
     for variable in filter(summary.has_shapes, range(len(must_precede))):
         cells = starts[variable] + 1, starts[:-1]
         is_affected = np.abs(matrix[cells]) > parameters.DEPENDENT_Z * errors[cells]
+        if any(isinstance(item, Spline) and item.period for item in summary.bases[variable].features):
+            # No profile has measured this season. A variable without any correlation is no cause of the date.
+            is_affected |= (
+                np.abs(matrix[starts[variable]] / errors[starts[variable]].clip(1e-15))[starts[:-1]]
+                < parameters.INDEPENDENT_Z
+            )
         is_affected[variable] = False
         must_precede[variable] |= is_affected & ~compute_closure(must_precede)[:, variable]
     for variable, basis in enumerate(summary.bases):

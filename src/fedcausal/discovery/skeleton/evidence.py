@@ -199,6 +199,9 @@ class Evidence:
 
     def _reduce_challenge(self, key: TestKey) -> TestKey | None:
         first = self.tests[key.pair]
+        # The factors of a product need no effect of their own.
+        if self.omitted_terms.predict_bias(*key) > parameters.SHIFT_TOLERANCE * abs(first.effect):
+            return key
         given = remove_refuted_rivals(self.summary, self.tests, first, key.given)
         return None if given == first.key.given else key._replace(given=given)
 

@@ -83,6 +83,9 @@ def build_family(
     known_pairs = dict.fromkeys(find_strong_pairs(earlier_fits, 0.0), 1) | dict.fromkeys(strong_pairs, 2)
     weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
     weights |= _choose_products(summary, child, strengths, known_pairs, is_detailed)
+    for a, b in sorted(regression.screened_products):
+        if all((FeatureId(item, 0),) in weights for item in (a, b)):
+            weights.setdefault((FeatureId(a, 0), FeatureId(b, 0)), _ADJUSTING_WEIGHTS[2])
     for first, second in [term for term in weights if is_strong_product(term, coefficients.get(term, 0.0))]:
         for term in (first._replace(position=1), second), (first, second._replace(position=1)):
             if all(position < len(summary.bases[variable].features) for variable, position in term):

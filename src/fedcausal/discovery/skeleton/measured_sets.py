@@ -27,7 +27,10 @@ def find_measured_sets(
 ) -> list[TestKey]:
     """Return the tightest moment tests that separate the pairs of `tests`."""
     summary, keys = tester.summary, []
-    tests = [test for test in tests if not summary.inputs.keys() & test.key.pair]
+    # No moment test has a learned shape.
+    tests = [
+        test for test in tests if not summary.inputs.keys() & test.key.pair and not test.is_learned_shape
+    ]
     toggle_count = (_TEST_BUDGET // max(len(tests), 1)).bit_length() - 1
     toggle_count = min(max(toggle_count, _MIN_TOGGLE_COUNT), _MAX_TOGGLE_COUNT)
     for test in tests:

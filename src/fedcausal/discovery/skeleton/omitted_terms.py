@@ -114,7 +114,7 @@ class OmittedTerms:
         return min(float(np.abs(residuals[:, 0] * residuals[:, 1] / variances).sum()), 1.0)
 
     def explains_effect(self, test: Test) -> bool:
-        """Return whether the predicted bias could be the whole effect of a test that `widen_test` returned."""
+        """Return whether the predicted bias could be the effect of a test from `widen_test`."""
         bias = _BIAS_RATIO * self.predict_bias(*test.key)
         return test.verdict != Verdict.DEPENDENT and bias > max(abs(test.effect) / 2, test.error)
 

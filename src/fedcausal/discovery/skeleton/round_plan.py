@@ -4,16 +4,19 @@ A regression's value is about the number of statuses that it could change.
 """
 
 from collections import defaultdict
+from collections.abc import Set
+from dataclasses import replace
 
 import numpy as np
 
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
+from fedcausal.discovery.skeleton.product_screen import select_screened_products
 from fedcausal.discovery.skeleton.reversals import needs_reversal
 from fedcausal.discovery.skeleton.term_budget import select_regressions
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
-from fedcausal.independence.family.verdicts import Test, TestKey, compute_notable_effect
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
@@ -24,8 +27,11 @@ _INDEPENDENCE_VALUE = 0.2
 def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], list[Regression]]:
     """Return the regressions given the parents, and those given other sets, each in causal order."""
     children = [variable for variable in evidence.order if variable not in evidence.summary.inputs]
+    products = {} if is_repair else select_screened_products(evidence)
     regressions = {
-        item: value for y in children for item, value in _plan_parent_tests(evidence, y, is_repair).items()
+        item: value
+        for y in children
+        for item, value in _plan_parent_tests(evidence, y, is_repair, products.get(y, set())).items()
     }
     challenges = {
         item: value for y in children if is_repair for item, value in _plan_challenges(evidence, y).items()
@@ -39,7 +45,9 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     ]
 
 
-def _plan_parent_tests(evidence: Evidence, y: int, is_repair: bool) -> dict[Regression, float]:
+def _plan_parent_tests(
+    evidence: Evidence, y: int, is_repair: bool, products: Set[Pair]
+) -> dict[Regression, float]:
     """Test the parents of `y`, and the earlier variables that are most likely to be further ones."""
     summary, parents = evidence.summary, evidence.parents[y]
     rivals = set().union(*map(summary.list_block_rivals, parents))
@@ -60,10 +68,13 @@ def _plan_parent_tests(evidence: Evidence, y: int, is_repair: bool) -> dict[Regr
     candidates = sorted((x for x in ranks if ranks[x] > parameters.CANDIDATE_Z), key=lambda x: -ranks[x])
     tested = [x for x in sorted(parents) if not evidence.knowledge.is_required[x, y]]
     tests = {x: evidence.tests[x, y] for x in tested + candidates[: parameters.MAX_CANDIDATE_COUNT]}
+    tests |= {x: evidence.tests[x, y] for pair in sorted(products) for x in pair if x not in parents}
     if is_repair:
         tests = {x: test for x, test in tests.items() if not _is_settled(evidence, test)}
     return {
-        item: sum(_rate_parent_test(tests[x]) for x in sorted(item.tested))
+        replace(item, screened_products=frozenset(filter(item.variables.issuperset, products))): sum(
+            _rate_parent_test(tests[x]) for x in sorted(item.tested)
+        )
         for item in plan_regressions(summary, y, parents, tests)
     }
 

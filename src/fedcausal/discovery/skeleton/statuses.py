@@ -83,5 +83,12 @@ def decide_skeleton(
         if status != "separated" and evidence.omitted_terms.explains_effect(evidence.moment_tests[pair])
     )
     return Skeleton(
-        evidence.order, evidence.orders.all_positions, evidence.parents, statuses, tests, bounds, unresolved, confounded_pairs
+        evidence.order,
+        evidence.orders.all_positions,
+        evidence.parents,
+        statuses,
+        tests,
+        bounds,
+        unresolved,
+        confounded_pairs,
     )

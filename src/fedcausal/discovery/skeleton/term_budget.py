@@ -26,7 +26,7 @@ def estimate_term_count(summary: Summary, regression: Regression) -> int:
     """Count the terms of the regression's families, as if they had every curve and product."""
     member_count = len(regression.members)
     count = 1 + min(member_count * (member_count - 1) // 2, parameters.PRODUCT_COUNT)
-    count += len(regression.variables - regression.required) // 2
+    count += len(regression.variables - regression.required) // 2 + len(regression.screened_products)
     for variable in regression.variables:
         basis, row_count = summary.bases[variable], len(summary.list_rows([variable]))
         if variable not in regression.members:

@@ -25,6 +25,8 @@ class Regression:
     target_error: float
     # `members` are another set that may separate a pair, and not the parents of `child`.
     is_challenge: bool = False
+    # Pairs of `variables` whose product the family has, whatever their main effects.
+    screened_products: frozenset[tuple[int, int]] = frozenset()
 
     @property
     def variables(self) -> frozenset[int]:
@@ -38,7 +40,17 @@ class Regression:
             frozenset(indices[item] for item in variables if item in indices)
             for variables in (self.members, self.tested, self.required)
         )
-        return replace(self, child=indices[self.child], members=members, tested=tested, required=required)
+        products = frozenset(
+            (indices[a], indices[b]) for a, b in self.screened_products if a in indices and b in indices
+        )
+        return replace(
+            self,
+            child=indices[self.child],
+            members=members,
+            tested=tested,
+            required=required,
+            screened_products=products,
+        )
 
 
 class PinnedOrders(msgspec.Struct, frozen=True):

@@ -12,11 +12,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedcausal.independence.added_cohorts import find_export_strata
 from fedcausal.independence.description import INTERVAL_Z, SiteEffect, TestDescription
+from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, decode_design
 from fedcausal.independence.family.site_estimates import (
     build_record,
     group_by_site,
+    is_contradicted_by_exports,
     merge_estimates,
     omit_site,
 )
@@ -30,7 +33,7 @@ from fedcausal.independence.family.verdicts import (
     select_deciding_test,
 )
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.records import CANNOT_SEPARATE, RECORD_DTYPE, Records
+from fedcausal.independence.records import CANNOT_CONFIRM, CANNOT_SEPARATE, RECORD_DTYPE, Records
 from fedcausal.independence.strata import select_strata
 from fedcausal.protocol import graph_document
 from fedcausal.protocol.answers import AnswerKey
@@ -54,6 +57,8 @@ class _Feature(NamedTuple):
 
     family: IndexedFamily
     estimate: Estimate
+    # Only groups of additions show its effect.
+    is_contradicted: bool = False
 
 
 def load_design(dictionary: Dictionary, plan_round: PlanRound, source: StoredInputs) -> RoundDesign:
@@ -77,6 +82,7 @@ class FamilyEngine:
         self._roster, self._source, self._summary = roster, source, summary
         self._strata = select_strata(roster)
         self._site_indices = np.array([stratum.site_index for stratum in self._strata], np.int64)
+        self._is_export = find_export_strata(self._strata)
         own_rounds = roster.plan.rounds if roster.plan else ()
         self.designs = [load_design(roster.dictionary, item, source) for item in own_rounds]
         # All rounds of the roster's plan. A test key has an index in this list.
@@ -194,8 +200,13 @@ class FamilyEngine:
                 group += [other for other in features if self._is_same_feature(key.x, group[0], other)]
         features, notable_effect = [], compute_notable_effect(self._summary, key.x, key.y)
         for group in groups:
-            estimate = group_by_site(merge_estimates([item.estimate for item in group]), self._site_indices)
-            features.append(_Feature(group[0].family, estimate))
+            estimate = merge_estimates([item.estimate for item in group])
+            is_contradicted = is_contradicted_by_exports(
+                estimate, self._site_indices, self._is_export, notable_effect
+            )
+            features.append(
+                _Feature(group[0].family, group_by_site(estimate, self._site_indices), is_contradicted)
+            )
         tests = [
             Test(
                 key,
@@ -206,7 +217,7 @@ class FamilyEngine:
                 item.lack_of_fit,
                 (index, 0),
             )
-            for index, (_, item) in enumerate(features)
+            for index, (_, item, _) in enumerate(features)
         ]
         return features[select_deciding_test(tests).positions[0]] if tests else None
 
@@ -236,7 +247,7 @@ class FamilyEngine:
                 identify_feature(family, family.response),
                 family.query.link,
             )
-            for family, item in (first, second)
+            for family, item, _ in (first, second)
         ]
         return identities[0] == identities[1]
 
@@ -244,6 +255,9 @@ class FamilyEngine:
         record = build_record(feature.estimate, compute_notable_effect(self._summary, key.x, key.y))
         if self._summary.is_truncated(key.x, key.y):
             record["limitations"] |= CANNOT_SEPARATE
+        if feature.is_contradicted:
+            record["limitations"] |= CANNOT_CONFIRM
+            record["sign_free_effect"] = np.minimum(record["sign_free_effect"], parameters.MIN_EFFECT / 2)
         positions = feature.estimate.position, feature.family.response.position
         record["x_position"], record["y_position"] = positions if key.x < key.y else positions[::-1]
         return record

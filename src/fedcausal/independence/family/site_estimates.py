@@ -3,10 +3,12 @@
 from collections.abc import Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedcausal.independence.added_cohorts import compute_difference_deviations
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.statistic import Estimate
-from fedcausal.independence.family.verdicts import judge_estimate, judge_interval
+from fedcausal.independence.family.verdicts import convert_chi_square, judge_estimate, judge_interval
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO
 from fedcausal.independence.records import (
@@ -56,11 +58,32 @@ def group_by_site(estimate: Estimate, site_indices: Indices) -> Estimate:
     )
 
 
+def is_contradicted_by_exports(
+    estimate: Estimate, site_indices: Indices, is_export: NDArray[np.bool_], notable_effect: float
+) -> bool:
+    """Return whether the full exports show no effect, and less than all cohorts do."""
+    is_kept = is_export[estimate.strata]
+    if is_kept.all() or not is_kept.any():
+        return False
+    exports, sites = (
+        group_by_site(_select_rows(estimate, is_kept), site_indices),
+        group_by_site(estimate, site_indices),
+    )
+    rows = np.searchsorted(sites.strata, exports.strata)
+    deviations = compute_difference_deviations(sites.site_errors[rows], exports.site_errors)
+    z_score = convert_chi_square(((sites.site_effects[rows] - exports.site_effects) / deviations) ** 2)
+    return (
+        z_score > parameters.INDEPENDENT_Z and judge_estimate(exports, notable_effect) == Verdict.INDEPENDENT
+    )
+
+
 def omit_site(estimate: Estimate, row: int) -> Estimate | None:
     """Return the estimate of the other sites, with the same lack of fit, or None if there is no other."""
     is_kept = np.arange(len(estimate.strata)) != row
-    if not is_kept.any():
-        return None
+    return _select_rows(estimate, is_kept) if is_kept.any() else None
+
+
+def _select_rows(estimate: Estimate, is_kept: NDArray[np.bool_]) -> Estimate:
     effects, errors = estimate.site_effects[is_kept], estimate.site_errors[is_kept]
     effect, error = _pool_effects(effects, errors)
     precision_ratio = (1 / estimate.site_errors**2).sum() / (1 / errors**2).sum()

@@ -122,11 +122,11 @@ def judge_estimate(estimate: Estimate, notable_effect: float) -> Verdict:
     )
     excesses = np.maximum(np.abs(estimate.site_effects) - max(estimate.lack_of_fit, parameters.MIN_EFFECT), 0)
     squares = np.sort((excesses / estimate.site_errors) ** 2) / _VARIANCE_TOLERANCE
-    if verdict == Verdict.DEPENDENT or _convert_chi_square(squares) < parameters.DEPENDENT_Z:
+    if verdict == Verdict.DEPENDENT or convert_chi_square(squares) < parameters.DEPENDENT_Z:
         return verdict
     # A partial conjunction test (Benjamini and Heller, Biometrics 2008): most sites show an effect of
     # any sign.
-    is_replicated = _convert_chi_square(squares[: (len(squares) + 1) // 2]) > parameters.INDEPENDENT_Z
+    is_replicated = convert_chi_square(squares[: (len(squares) + 1) // 2]) > parameters.INDEPENDENT_Z
     return Verdict.DEPENDENT if is_replicated else Verdict.INCONCLUSIVE
 
 
@@ -173,6 +173,6 @@ def select_deciding_test(tests: Sequence[Test]) -> Test:
     return tests[0]
 
 
-def _convert_chi_square(squares: np.ndarray) -> float:
+def convert_chi_square(squares: np.ndarray) -> float:
     """Return the z-score of a sum of squared z-scores, by Fisher's approximation."""
     return float(np.sqrt(2 * squares.sum()) - np.sqrt(2 * len(squares) - 1))

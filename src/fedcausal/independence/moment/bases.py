@@ -52,7 +52,7 @@ def build_basis(
     name, level_count = variable.name, len(variable.levels)
     if not level_count:
         score, *polynomials = (Curve(name, (0.0,) * slot + (1.0,)) for slot in range(CURVE_BASIS_SIZE))
-        shapes = learned.shapes.create_splines(name) if learned else []
+        shapes = learned.create_splines(name) if learned else []
         return Basis((score, *shapes, *polynomials), 1 + len(shapes), TESTED_DEGREE + len(shapes), True)
     indicators = np.eye(level_count)
     if variable.type == "categorical" and level_count > 2:

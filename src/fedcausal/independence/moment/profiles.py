@@ -13,11 +13,15 @@ from fedcausal.numerics.eigenvectors import compute_principal_axes
 from fedcausal.numerics.elementary import compute_cosine
 from fedcausal.numerics.linear_algebra import compute_norm, multiply, orthonormalize_rows, solve
 from fedcausal.protocol.family_queries import Spline
+from fedcausal.queries.family.shapes import DAYS_PER_YEAR, list_season_features
 from fedcausal.queries.profile.answer import BIN_COUNT, Profile
 
-# The sites' ranges differ a little, so their highest frequencies are not used.
-_SPARE_FREQUENCY_COUNT = 16
 _MAX_SHAPE_COUNT = 3
+# Over a longer range, a season has too few bins of a profile.
+_MAX_RESOLVED_DAY_COUNT = 46 * DAYS_PER_YEAR
+_HARMONIC_COUNT = 2
+# Beside the harmonics, only these frequencies are learned. The higher ones hold aliases of the season.
+_TREND_FREQUENCY_COUNT = 24
 # Pure noise exceeds a singular value of its expected maximum plus this with a probability under 1e-4.
 _SINGULAR_VALUE_MARGIN = 3.0
 
@@ -48,16 +52,38 @@ class LearnedShapes(NamedTuple):
     # Shape (function, variable): the correlation with each variable's first slot. `errors` is by variable.
     correlations: Floats
     errors: Floats
+    # The last functions are annual harmonics. No profile has measured their correlations, which are set to 0.
+    has_harmonics: bool = False
+
+    def create_splines(self, variable_name: str) -> list[Spline]:
+        harmonics = list_season_features(variable_name, _HARMONIC_COUNT) if self.has_harmonics else []
+        return self.shapes.create_splines(variable_name) + harmonics
 
 
-def learn_shapes(profiles: Sequence[Profile]) -> LearnedShapes | None:
-    """Return the principal components of the profiles beyond a cubic, or None if all are within the noise."""
+def learn_shapes(profiles: Sequence[Profile], is_date: bool = False) -> LearnedShapes | None:
+    """Return the principal components of the profiles beyond a cubic, or None if all are within the noise.
+
+    A date with more seasons than its profiles resolve also gets the annual harmonics.
+    """
     # The count gate leaves a profile without rows.
     if not (profiles := [profile for profile in profiles if profile.row_counts.any()]):
         return None
-    lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0)
-    count = max(profile.frequency_count for profile in profiles) - _SPARE_FREQUENCY_COUNT
-    cosines = Shapes(float(lower), float(upper), np.eye(count))
+    lower, upper = np.median([profile.bin_centers[[0, -1]] for profile in profiles], axis=0).tolist()
+    count = max(profile.frequency_count for profile in profiles)
+    if not is_date or upper - lower <= _MAX_RESOLVED_DAY_COUNT:
+        return _find_components(profiles, lower, upper, count)
+    size = len(profiles[0].noises)
+    shapes, correlations, errors, _ = _find_components(
+        profiles, lower, upper, _TREND_FREQUENCY_COUNT
+    ) or LearnedShapes(Shapes(lower, upper, np.zeros((0, count))), np.zeros((0, size)), np.ones(size))
+    return LearnedShapes(shapes, np.pad(correlations, ((0, 2 * _HARMONIC_COUNT), (0, 0))), errors, True)
+
+
+def _find_components(
+    profiles: Sequence[Profile], lower: float, upper: float, count: int
+) -> LearnedShapes | None:
+    """Use the first `count` frequencies over the range from `lower` to `upper`."""
+    cosines = Shapes(lower, upper, np.eye(count))
     weighted_sums, precisions = np.zeros((count, 1)), np.full(1, 1e-12)
     for profile in profiles:
         values, row_count = cosines.evaluate(profile.bin_centers), max(profile.row_counts.sum(), 1.0)

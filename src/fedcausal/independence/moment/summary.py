@@ -296,7 +296,7 @@ def _insert_shapes(
     """Insert each variable's shapes after its first feature."""
     starts, matrix, errors = correlations
     first_slots = np.concatenate([rows[:, 0] for rows in directions])
-    for variable, (_, values, value_errors) in learned.items():
+    for variable, (_, values, value_errors, _) in learned.items():
         owners = np.repeat(np.arange(len(directions)), np.diff(starts))
         indices = [starts[variable] + 1] * len(values)
         rows = (values * np.sqrt(subgroup_shares.diagonal()))[:, owners] * first_slots

@@ -1,0 +1,48 @@
+"""Chooses the products that the first round screens for a cause that acts through an exclusive or.
+
+If y depends on the exclusive or of a and b with the correlation g, then a has the main effect g / k(b),
+where k = 2 sqrt(p (1 - p)) / |1 - 2 p| for the prevalence p of b. So the tests of a and of b bound g, and
+only a triple with a nearly balanced input can hide a strong one. See journal/unmodelled-terms.md.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Pair
+from fedcausal.protocol.tester import Verdict
+
+# A family has at most 64 terms, and each product also needs its factors.
+_MAX_PRODUCTS_PER_CHILD = 36
+
+
+def select_screened_products(evidence: Evidence) -> dict[int, set[Pair]]:
+    """Return by child the products of earlier variables. A triple's last variable is the child."""
+    summary, size = evidence.summary, len(evidence.order)
+    uppers, is_independent = np.zeros((size, size)), np.zeros((size, size), np.bool_)
+    for (x, y), test in evidence.tests.items():
+        if test.verdict != Verdict.UNTESTABLE and summary.inputs.keys().isdisjoint((x, y)):
+            uppers[x, y] = uppers[y, x] = abs(test.effect) + parameters.INDEPENDENT_Z * test.error
+            is_independent[x, y] = is_independent[y, x] = test.verdict == Verdict.INDEPENDENT
+    inputs = [item for item in range(size) if summary.is_binary(item) and not summary.has_follow_up(item)]
+    ratios = 2 * summary.deviations / np.maximum(np.abs(1 - 2 * summary.prevalences), 1e-6)
+    positions, bounds = np.argsort(evidence.order, kind="stable"), dict[tuple[int, ...], float]()
+    for y in range(size):
+        # [a, b]: the bound that the test of a gives.
+        own = np.outer(uppers[y, inputs], ratios[inputs])
+        own = (
+            np.minimum(own, own.T) * is_independent[y, inputs][:, None] * (uppers[np.ix_(inputs, inputs)] > 0)
+        )
+        for cell in np.argsort(-own, axis=None, kind="stable")[: 2 * parameters.MAX_SCREENED_COUNT].tolist():
+            if (bound := float(own.flat[cell])) > parameters.MIN_SCREENED_EFFECT:
+                members = (y, *(inputs[index] for index in divmod(cell, len(inputs))))
+                triple = tuple(sorted(members, key=positions.__getitem__))
+                bounds[triple] = max(bounds.get(triple, 0.0), bound)
+    products, count = defaultdict[int, set[Pair]](set), 0
+    for first, second, child in sorted(bounds, key=lambda triple: -bounds[triple]):
+        if count < parameters.MAX_SCREENED_COUNT and len(products[child]) < _MAX_PRODUCTS_PER_CHILD:
+            products[child].add((min(first, second), max(first, second)))
+            count += 1
+    return dict(products)
