@@ -14,6 +14,8 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair
 from fedcausal.protocol.tester import Verdict
 
+# The first round screens this many products, if an exclusive or could hide this effect in them.
+_MAX_SCREENED_COUNT, _MIN_SCREENED_EFFECT = 120, 0.2
 # A family has at most 64 terms, and each product also needs its factors.
 _MAX_PRODUCTS_PER_CHILD = 36
 
@@ -35,14 +37,14 @@ def select_screened_products(evidence: Evidence) -> dict[int, set[Pair]]:
         own = (
             np.minimum(own, own.T) * is_independent[y, inputs][:, None] * (uppers[np.ix_(inputs, inputs)] > 0)
         )
-        for cell in np.argsort(-own, axis=None, kind="stable")[: 2 * parameters.MAX_SCREENED_COUNT].tolist():
-            if (bound := float(own.flat[cell])) > parameters.MIN_SCREENED_EFFECT:
+        for cell in np.argsort(-own, axis=None, kind="stable")[: 2 * _MAX_SCREENED_COUNT].tolist():
+            if (bound := float(own.flat[cell])) > _MIN_SCREENED_EFFECT:
                 members = (y, *(inputs[index] for index in divmod(cell, len(inputs))))
                 triple = tuple(sorted(members, key=positions.__getitem__))
                 bounds[triple] = max(bounds.get(triple, 0.0), bound)
     products, count = defaultdict[int, set[Pair]](set), 0
     for first, second, child in sorted(bounds, key=lambda triple: -bounds[triple]):
-        if count < parameters.MAX_SCREENED_COUNT and len(products[child]) < _MAX_PRODUCTS_PER_CHILD:
+        if count < _MAX_SCREENED_COUNT and len(products[child]) < _MAX_PRODUCTS_PER_CHILD:
             products[child].add((min(first, second), max(first, second)))
             count += 1
     return dict(products)

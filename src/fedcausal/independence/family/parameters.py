@@ -70,9 +70,6 @@ MAX_PARENT_COUNT = 24
 MAX_CANDIDATE_COUNT = 12
 MAX_RESPONSE_COUNT = 3
 PRODUCT_COUNT = 6
-# The first round screens this many further products, if an exclusive or could hide this effect in them.
-MAX_SCREENED_COUNT = 120
-MIN_SCREENED_EFFECT = 0.2
 # With more noise than this on an effect, a family has only cubics and half of the products.
 MAX_DETAILED_ERROR = 0.004
 # A moment test omits the parents that some sites lack, while their paths add up to less than this z-score.
