@@ -18,10 +18,14 @@ groups:
         for: 5m
         annotations: {summary: "{{ $labels.replica }} has a slow disk or link. Run `fedcausal cluster status`."}
       - alert: FedcausalCertificateExpiring
-        expr: fedcausal_certificate_expiry_time_seconds - time() < 90 * 86400
+        expr: fedcausal_certificate_expiry_time_seconds{certificate!="web"} - time() < 90 * 86400
         for: 1h
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 90 days. Run `fedcausal cluster renew-certificate`."
+      - alert: FedcausalWebCertificateExpiring
+        expr: fedcausal_certificate_expiry_time_seconds{certificate="web"} - time() < 14 * 86400
+        for: 1h
+        annotations: {summary: "The web certificate of {{ $labels.instance }} expires within 14 days. Replace its files."}
       - alert: FedcausalSearchPaused
         expr: max(fedcausal_searches{state="paused"}) > 0
         for: 30m

@@ -25,6 +25,8 @@ ALLOWED_ROLES = {
 }
 ROUTES_BY_ROLE = {
     "public": [
+        "GET /v1/sign-in",
+        "POST /v1/sessions",
         "GET /health",
         "GET /openapi.json",
         "POST /v1/cluster/accepted-rollbacks",
@@ -46,6 +48,7 @@ ROUTES_BY_ROLE = {
         "POST /v1/site/work",
     ],
     "monitor": [
+        "POST /v1/sign-out",
         "GET /metrics",
         "GET /v1/cluster",
         "GET /v1/cluster/link-probe",
@@ -80,6 +83,7 @@ ROUTES_BY_ROLE = {
         "GET /v1/sites/{name}/ledger",
     ],
     "auditor": [
+        "GET /v1/sessions",
         "GET /v1/audit/blocks",
         "GET /v1/identities",
     ],
@@ -95,6 +99,9 @@ ROUTES_BY_ROLE = {
         "POST /v1/searches/{search_id}/cancel",
     ],
     "admin": [
+        "POST /v1/session-revocations",
+        "DELETE /v1/sign-in",
+        "PUT /v1/sign-in",
         "POST /v1/cluster/forced-removals",
         "DELETE /v1/cluster/members/{replica_id}",
         "PUT /v1/cluster/members/{replica_id}",

@@ -240,6 +240,8 @@ class Member(msgspec.Struct, frozen=True):
     url: str
     peer_address: str
     is_reachable: bool
+    # Where it serves browsers with the institution's certificate, if it does.
+    web_url: str = ""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -281,6 +283,8 @@ class Health(msgspec.Struct, frozen=True):
     slow_replicas: tuple[str, ...] = ()
     # Set from the detection of a rollback until the operator accepts it.
     rollback_id: str = ""
+    # See `Member`.
+    web_url: str = ""
 
 
 class IdentityStatus(msgspec.Struct, frozen=True):

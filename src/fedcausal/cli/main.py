@@ -18,6 +18,7 @@ from fedcausal.cli import (
     local,
     operator,
     operator_audit,
+    operator_sign_in,
     site,
 )
 from fedcausal.cli.analyst_output import print_line
@@ -64,6 +65,8 @@ app.command("verify", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.verify_co
 app.add_typer(site.site_app, name="site", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(data.dictionary_app, name="dictionary", rich_help_panel=_DEPLOYMENT_PANEL)
 operator.cluster_app.command("audit")(operator_audit.audit_command)
+operator.cluster_app.command("set-oidc")(operator_sign_in.set_oidc_command)
+operator.cluster_app.command("unset-oidc")(operator_sign_in.unset_oidc_command)
 operator.cluster_app.command("up")(local.cluster_up_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)

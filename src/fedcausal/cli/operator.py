@@ -2,6 +2,7 @@
 
 import datetime
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -72,6 +73,14 @@ def serve_command(
     bind_host: Annotated[
         str | None, typer.Option(help="The address to listen on.", show_default="the replica's own host")
     ] = None,
+    web_url: Annotated[
+        str | None,
+        typer.Option(help="Also serve browsers at this https://HOST:PORT, with --web-certificate."),
+    ] = None,
+    web_certificate: Annotated[
+        Path | None, typer.Option(help="The institution's certificate for --web-url, and its chain, in PEM.")
+    ] = None,
+    web_key: Annotated[Path | None, typer.Option(help="The key of --web-certificate, in PEM.")] = None,
 ) -> None:
     """Run one replica until SIGTERM or Ctrl-C. Logs are JSON lines on standard error."""
     import asyncio
@@ -82,15 +91,22 @@ def serve_command(
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
     from fedcausal.coordinator.server import serve_replica
+    from fedcausal.coordinator.web_listener import WebListener
+    from fedcausal.protocol.errors import InputError
     from fedcausal.runtime.cores import count_usable_cores
     from fedcausal.runtime.json_logging import configure_json_logging
     from fedcausal.runtime.stack_dumps import enable_stack_dumps
 
+    web_listener = None
+    if web_url and web_certificate and web_key:
+        web_listener = WebListener(web_url, web_certificate, web_key)
+    elif web_url or web_certificate or web_key:
+        raise InputError("--web-url, --web-certificate and --web-key must be given together")
     # Later collections skip the imported modules, which would stall the event loop for 40 ms each time.
     gc.freeze()
     configure_json_logging()
     enable_stack_dumps()
-    asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host))
+    asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host, web_listener))
 
 
 @cluster_app.command("init")
@@ -169,10 +185,15 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
 
 @cluster_app.command("identities")
 def identities_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
-    """List the sites and users, with their roles and the state of their tokens."""
+    """List the sites, the users and the OpenID Connect sessions, with the state of their tokens."""
     from fedcausal.api import endpoints as api
+    from fedcausal.api.sign_in import LIST_SESSIONS
+    from fedcausal.protocol.errors import NotFoundError
 
-    identities = api.LIST_IDENTITIES.call(_connect(credential))
+    identities = api.LIST_IDENTITIES.call(connection := _connect(credential))
+    # A replica of an earlier release has no sessions.
+    with suppress(NotFoundError):
+        identities += LIST_SESSIONS.call(connection)
     if as_json:
         print_json(identities)
     else:
@@ -229,9 +250,16 @@ def rotate_command(
 
 @cluster_app.command("revoke")
 def revoke_command(name: IdentityName, credential: AdminCredential) -> None:
-    """Revoke an identity's token. A revoked site is left out of unfinished and later searches."""
-    from fedcausal.api import endpoints as api
+    """Revoke an identity's token. A revoked site is left out of unfinished and later searches.
 
+    For oidc/USER, it ends the user's sessions.
+    """
+    from fedcausal.api import endpoints as api
+    from fedcausal.api import sign_in
+
+    if name.startswith(sign_in.USER_PREFIX):
+        sign_in.REVOKE_SESSIONS.call(_connect(credential), sign_in.SessionRevocation(name))
+        return print_line(f"Ended the sessions of {name}. Only the provider can prevent a new sign-in.")
     api.REVOKE_IDENTITY.call(_connect(credential), name=name)
     print_line(f"Revoked {name}.")
 

@@ -43,9 +43,15 @@ async def _wait_until_readable(listener: socket.socket) -> None:
 
 
 async def accept_connections(
-    listener: socket.socket, create_protocol: Callable[[], ClosableProtocol], context: ssl.SSLContext
+    listener: socket.socket,
+    create_protocol: Callable[[], ClosableProtocol],
+    context: ssl.SSLContext,
+    listener_count: int = 1,
 ) -> None:
-    """At the limit, drop the oldest handshake or idle connection, whichever kind is more numerous."""
+    """At the limit, drop the oldest handshake or idle connection, whichever kind is more numerous.
+
+    The process's `listener_count` listeners share the limit equally.
+    """
     loop = asyncio.get_running_loop()
     handshakes: dict[asyncio.Task[None], None] = {}
     protocols: list[ClosableProtocol] = []
@@ -86,7 +92,8 @@ async def accept_connections(
                 await asyncio.sleep(_ACCEPT_RETRY_DELAY)
                 continue
             protocols[:] = [protocol for protocol in protocols if not protocol.is_closed()]
-            if len(handshakes) + len(protocols) >= compute_connection_limit() and not release_connection():
+            connection_limit = compute_connection_limit() // listener_count
+            if len(handshakes) + len(protocols) >= connection_limit and not release_connection():
                 connection.close()
             else:
                 handshake = asyncio.create_task(start_connection(connection))

@@ -20,6 +20,7 @@ from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quot
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.commands.signatures import RecordBundleKey
 from fedcausal.coordinator.state.store import ChangeSignal, Store
+from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.certificates import CertificateFiles
@@ -35,10 +36,17 @@ _TAKEOVER_TIMEOUT = 1.0
 _FIRST_GRAPH_TIMEOUT = 1.5
 # The leader checks its key once a second.
 _KEY_ROTATION_TIMEOUT = 3.0
+_MAX_SIGN_IN_COUNT = 16
 
 
 class Node:
-    def __init__(self, directory: Path, thread_count: int, bind_host: str | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        thread_count: int,
+        bind_host: str | None = None,
+        web_listener: WebListener | None = None,
+    ) -> None:
         self.settings = read_replica_settings(directory)
         self.log_config = self.settings.build_log_config(directory, bind_host)
         self.store = Store(lambda state_machine: Replica(self.log_config, state_machine))
@@ -51,6 +59,11 @@ class Node:
         self._key_pair = key_pair
         self.position_signer = PositionSigner(key_pair)
         self.services = Services(self.store, thread_count, create_bundle_key(self.authority_pem, key_pair))
+        self.web_listener = web_listener
+        # By replica id. Those of the peers are from their last health report.
+        self.web_urls = {self.settings.replica_id: web_listener.url} if web_listener else {}
+        # A sign-in needs no credential, and makes the leader send requests to the provider.
+        self.sign_in_slots = asyncio.Semaphore(_MAX_SIGN_IN_COUNT)
         self.write_pacer = WritePacer()
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()

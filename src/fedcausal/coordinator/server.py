@@ -10,15 +10,19 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import httpx
+import msgspec
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
+from fedcausal.api.endpoints import GET_HEALTH
 from fedcausal.coordinator.api_monitor import monitor_peer_apis
 from fedcausal.coordinator.audit.copying import copy_peer_trails
 from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.listener import accept_connections
 from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication.certificates import REFRESH_SECONDS, CertificateFiles
 
@@ -28,6 +32,7 @@ logger = logging.getLogger(__name__)
 _KEEP_ALIVE_TIMEOUT = 30
 _MAX_HEADER_BYTES = 16 << 10
 _BACKLOG = 2048
+_WEB_URL_INTERVAL = 2.0
 
 
 class _HttpProtocol(HttpToolsProtocol):
@@ -94,12 +99,14 @@ class _Server(uvicorn.Server):
         yield
 
 
-async def serve_replica(directory: Path, thread_count: int, bind_host: str | None = None) -> None:
+async def serve_replica(
+    directory: Path, thread_count: int, bind_host: str | None = None, web_listener: WebListener | None = None
+) -> None:
     """Return after SIGINT or SIGTERM. Raise if the replica cannot start or its log fails."""
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
-    async with run_node(directory, thread_count, bind_host) as node:
+    async with run_node(directory, thread_count, bind_host, web_listener) as node:
         tasks = [
             asyncio.create_task(step)
             for step in (
@@ -119,9 +126,11 @@ async def serve_replica(directory: Path, thread_count: int, bind_host: str | Non
 
 
 @contextlib.asynccontextmanager
-async def run_node(directory: Path, thread_count: int, bind_host: str | None = None) -> AsyncIterator[Node]:
+async def run_node(
+    directory: Path, thread_count: int, bind_host: str | None = None, web_listener: WebListener | None = None
+) -> AsyncIterator[Node]:
     """Run the replica's log and its HTTPS server."""
-    node = Node(directory, thread_count, bind_host)
+    node = Node(directory, thread_count, bind_host, web_listener)
     config = uvicorn.Config(
         create_app(node),
         ssl_certfile=node.log_config.certificate_path,
@@ -141,12 +150,18 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
     server = _Server(config)
     await node.start()
     try:
-        listener = _open_listener(bind_host or node.settings.address.host, node.settings.address.api_port)
+        host, address = bind_host or node.settings.address.host, node.settings.address
+        listeners = {_open_listener(host, address.api_port): config.ssl}
+        if web_listener:
+            listeners[_open_listener(host, web_listener.port)] = web_listener.context
         serving = asyncio.create_task(server.serve([]))
         create_protocol = partial(
             _HttpProtocol, node, config=config, server_state=server.server_state, app_state={}
         )
-        accepting = asyncio.create_task(accept_connections(listener, create_protocol, config.ssl))
+        accepting = [
+            asyncio.create_task(accept_connections(listener, create_protocol, context, len(listeners)))
+            for listener, context in listeners.items()
+        ]
         duties = [
             asyncio.create_task(duty)
             for duty in (
@@ -157,6 +172,9 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
                 repeat_duty(copy_peer_trails, node),
             )
         ]
+        if web_listener:
+            duties.append(asyncio.create_task(repeat_duty(web_listener.refresh_certificate)))
+            duties.append(asyncio.create_task(repeat_duty(_fetch_web_urls, node)))
         logger.info(
             "replica started",
             extra={"replica_id": node.settings.replica_id, "url": node.settings.address.url},
@@ -164,10 +182,11 @@ async def run_node(directory: Path, thread_count: int, bind_host: str | None = N
         try:
             yield node
         finally:
-            for background_task in (*duties, accepting):
+            for background_task in (*duties, *accepting):
                 background_task.cancel()
-            await asyncio.wait([accepting])
-            listener.close()
+            await asyncio.wait(accepting)
+            for listener in listeners:
+                listener.close()
             # Clients repeat their requests on another replica, so nothing is gained by draining.
             server.should_exit = server.force_exit = True
             for connection in list(server.server_state.connections):
@@ -188,6 +207,20 @@ async def _refresh_certificates(certificates: CertificateFiles) -> None:
     while True:
         await asyncio.sleep(REFRESH_SECONDS)
         certificates.refresh_contexts()
+
+
+async def _fetch_web_urls(node: Node) -> None:
+    """Learn where a page can continue if this replica fails."""
+
+    async def fetch_web_url(peer_id: str, url: str) -> None:
+        with contextlib.suppress(httpx.HTTPError, OSError, msgspec.DecodeError):
+            response = await node.peer_client.get(url + GET_HEALTH.path, timeout=_WEB_URL_INTERVAL)
+            node.web_urls[peer_id] = GET_HEALTH.decode_response(response).web_url
+
+    urls = node.store.get_member_urls()
+    urls.pop(node.settings.replica_id, None)
+    await asyncio.gather(*(fetch_web_url(*item) for item in urls.items()))
+    await asyncio.sleep(_WEB_URL_INTERVAL)
 
 
 def _open_listener(host: str, port: int) -> socket.socket:

@@ -49,7 +49,11 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         applied_slot=status.applied_slot,
         members=tuple(
             api.Member(
-                name, state.replica_urls.get(name, ""), address, name not in status.unreachable_members
+                name,
+                state.replica_urls.get(name, ""),
+                address,
+                name not in status.unreachable_members,
+                node.web_urls.get(name, ""),
             )
             for name, address in sorted(status.members.items())
         ),
@@ -126,6 +130,7 @@ async def get_health(context: Context) -> api.Health:
         STATE_FORMAT_VERSION,
         status.slow_replicas,
         rollback.rollback_id if rollback else "",
+        context.node.web_urls.get(status.replica_id, ""),
     )
 
 
@@ -141,6 +146,8 @@ async def get_link_probe(context: Context) -> Response:
 
 @router.serve(api.GET_IDENTITY, Consistency.PREFER_QUORUM)
 async def get_identity(context: Context) -> api.IdentityStatus:
+    if session := context.state.sessions.get(context.token_hash):
+        return api.IdentityStatus(session.name, session.roles[0], False, expires_at=session.expires_at)
     return _describe_identity(context.state, context.caller)
 
 

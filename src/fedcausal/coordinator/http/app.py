@@ -20,6 +20,7 @@ from fedcausal.coordinator.http import (
     graph_routes,
     rollback_routes,
     search_routes,
+    session_routes,
     site_routes,
     web_app,
 )
@@ -54,6 +55,7 @@ def create_app(node: Node) -> Starlette:
         fit_routes.router,
         admin_routes.router,
         audit_routes.router,
+        session_routes.router,
         rollback_routes.router,
         web_app.router,
         metrics_router,

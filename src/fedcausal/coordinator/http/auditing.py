@@ -12,6 +12,8 @@ from fedcausal.coordinator.node import Node
 
 # On a request that a replica forwards: its request id and its client's address, separated by a space.
 _ORIGIN_HEADER = "Fedcausal-Origin"
+# On its response: the percent-encoded identity, which only the leader knows for a sign-in.
+IDENTITY_HEADER = "Fedcausal-Identity"
 _MAX_PATH_LENGTH = 256
 MAX_DETAIL_LENGTH = 512
 # A token that a user has pasted in the wrong place.

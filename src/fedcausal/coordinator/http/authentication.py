@@ -42,6 +42,8 @@ def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str
 
 
 def find_caller(state: State, token_hash: str) -> Caller | None:
+    if session := state.sessions.get(token_hash):
+        return Caller(session.name, session.roles, session.expires_at, is_suspended=False)
     for name, identity in state.identities.items():
         if identity.token_hash == token_hash:
             return Caller(name, (identity.role,), identity.expires_at, identity.is_suspended)

@@ -59,7 +59,8 @@ class Metrics:
             "certificate_expiry_time_seconds",
             "Of the certificates in use.",
             "certificate",
-            node.certificates.expiry_times,
+            node.certificates.expiry_times
+            | ({"web": node.web_listener.expiry_time} if node.web_listener else {}),
         )
         trail = node.audit_trail
         yield _build_gauge("audit_stored_bytes", "Of the audit trail.", "category", trail.stored_bytes)

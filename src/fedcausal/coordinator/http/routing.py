@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import httpx
 import msgspec
@@ -15,7 +15,7 @@ from starlette.responses import Response
 
 from fedcausal.api import site_messages
 from fedcausal.api.endpoints import GET_LINK_PROBE, REPLICAS_HEADER, Endpoint, check_name
-from fedcausal.coordinator.http.auditing import RequestAudit, start_audit
+from fedcausal.coordinator.http.auditing import IDENTITY_HEADER, RequestAudit, start_audit
 from fedcausal.coordinator.http.authentication import (
     UnauthenticatedError,
     authorize_caller,
@@ -215,6 +215,8 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
         if _should_audit(operation, audit, status):
             audit.identity = audit.identity or find_token_owner(node.store.state, audit.token_hash)
             node.audit_trail.record_entry(audit.build_entry(status))
+    if audit.is_forwarded:
+        response.headers[IDENTITY_HEADER] = quote(audit.identity)
     if operation.endpoint.role not in (None, "site") and response.status_code != 401:
         response.headers[REPLICAS_HEADER] = ", ".join(node.store.get_member_urls().values())
         if _FORWARDED_HEADER in request.headers:
@@ -420,6 +422,7 @@ async def _forward_request(
         forwarding.cancel()
         change.cancel()
     node.record_write_number(int(response.headers.get(_WRITE_NUMBER_HEADER, 0)))
+    audit.identity = audit.identity or unquote(response.headers.get(IDENTITY_HEADER, ""))
     relayed = build_json_response(response.content, response.status_code)
     for name in (RETRY_HEADER, POSITION_HEADER, SEARCHES_HEADER, "Content-Type"):
         if name in response.headers:

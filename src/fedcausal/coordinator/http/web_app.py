@@ -1,6 +1,7 @@
 """The web app's files, and what a browser needs beyond the API that all clients use."""
 
 import asyncio
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -37,7 +38,7 @@ class WebApp(StaticFiles):
 
     async def get_response(self, path: str, scope: Scope) -> Response:
         response = await super().get_response(path, scope)
-        sources = " ".join(["'self'", *self._node.store.state.replica_urls.values()])
+        sources = " ".join(["'self'", *self._list_replica_urls(scope)])
         response.headers.update(
             {
                 "Content-Security-Policy": (
@@ -49,6 +50,13 @@ class WebApp(StaticFiles):
             }
         )
         return response
+
+    def _list_replica_urls(self, scope: Scope) -> Iterable[str]:
+        """A browser that uses the institution's certificate does not trust the API ports."""
+        node = self._node
+        if node.web_listener and scope["server"][1] == node.web_listener.port:
+            return node.web_urls.values()
+        return node.store.state.replica_urls.values()
 
 
 @router.serve(endpoints.PARSE_KNOWLEDGE, Consistency.LOCAL)

@@ -15,6 +15,7 @@ from fedcausal.coordinator.state.commands import (
     plans,
     rollbacks,
     searches,
+    sessions,
     signatures,
     sites,
 )
@@ -42,7 +43,7 @@ logger = logging.getLogger(__name__)
 _MAX_AUDITED_WRITE_COUNT = 1000
 _COMMAND_TYPES = [
     value
-    for module in (administration, fits, plans, rollbacks, searches, signatures, sites)
+    for module in (administration, fits, plans, rollbacks, searches, sessions, signatures, sites)
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]

@@ -6,6 +6,7 @@ import msgspec
 
 from fedcausal.api.audit import AuditEntry
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
+from fedcausal.api.sign_in import SignInProvider
 from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
 from fedcausal.protocol.errors import NotFoundError
@@ -35,6 +36,14 @@ class Identity(msgspec.Struct):
 
     def set_lifetime(self, lifetime: float, now: float) -> None:
         self.lifetime, self.expires_at = lifetime, now + lifetime if lifetime else None
+
+
+class Session(msgspec.Struct, frozen=True):
+    """Of a user of the OpenID Connect provider."""
+
+    name: str
+    roles: tuple[Role, ...]
+    expires_at: float
 
 
 class OfferState(msgspec.Struct, frozen=True):
@@ -329,6 +338,10 @@ class State(msgspec.Struct):
     fits: dict[str, FitRecord] = {}
     # Since format 9: the last applied writes of users, oldest first. Each replica adds them to its trail.
     audited_writes: list[AuditEntry] = []
+    # Since format 9. A backup has neither, and an accepted rollback clears both.
+    sign_in_provider: SignInProvider | None = None
+    # By token hash, oldest first.
+    sessions: dict[str, Session] = {}
     format_version: int = STATE_FORMAT_VERSION
 
     @property

@@ -31,6 +31,8 @@ def start_generation(state: State) -> None:
     # With the time, two restores of one backup get different generations.
     state.log.generation = max(state.log.generation + 1, round(state.clock * 1000))
     state.log.rollback = None
+    # The lost writes may have taken a role from a group, or ended a session.
+    state.sign_in_provider, state.sessions = None, {}
     for site in state.sites.values():
         # This includes a revoked site, which the lost cluster may have readmitted.
         site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True

@@ -46,7 +46,8 @@ def encode_backup_state(state: State) -> bytes:
     if (key := state.bundle_key) and state.format_version >= 5:
         encrypted = encrypt_for_authority(key.endorsement.authority_pem, key.signing_key)
         state = replace(state, bundle_key=replace(key, signing_key=b""), encrypted_signing_key=encrypted)
-    return encode_state(state)
+    # The provider has the client's secret.
+    return encode_state(replace(state, sign_in_provider=None, sessions={}))
 
 
 def _decrypt_bundle_key(state: State, authority: Authority) -> None:

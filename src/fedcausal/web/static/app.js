@@ -1,5 +1,5 @@
 // The entry point of the page that a coordinator replica serves.
-import { getJson, hasToken, POLL_TIMEOUT_MS, setToken } from "./cluster/api.js";
+import { getJson, hasToken, POLL_TIMEOUT_MS, sendText, setToken } from "./cluster/api.js";
 import { ChangesPage } from "./cluster/changes_page.js";
 import { loadGraphSource } from "./cluster/graph_source.js";
 import { replicas } from "./cluster/replicas.js";
@@ -50,6 +50,12 @@ class App {
 
   /** The page is not reloaded, because the replica that served it may be down. */
   signOut() {
+    // If the request fails, the session ends at its expiry. This tab had the only copy of its token.
+    sendText("POST", "v1/sign-out").catch(() => null);
+    this.closeSession();
+  }
+
+  closeSession() {
     setToken(null);
     this.cancelGraphRequest();
     this.shell.destroy();
@@ -70,7 +76,7 @@ class App {
       this.searchList.refresh(),
     ]);
     if (this.session.signal.aborted) return;
-    if (this.searchList.error?.status === 401) return this.signOut();
+    if (this.searchList.error?.status === 401) return this.closeSession();
     if (cluster) replicas.setMembers(cluster.members);
     const isHealthy = replicas.current.hasQuorum && !this.searchList.error;
     if (isHealthy && this.actionError?.isOutage) this.actionError = null;

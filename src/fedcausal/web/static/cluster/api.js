@@ -29,13 +29,10 @@ export function setToken(token) {
 }
 
 /** Return the whole body, so that a replica that fails during a download counts as an outage too. */
-async function fetchBlob(method, path, { parameters = {}, body, timeoutMs = REQUEST_TIMEOUT_MS }) {
+async function fetchBlob(method, path, { token, parameters = {}, body, timeoutMs = REQUEST_TIMEOUT_MS }) {
   const url = new URL(path, replicas.current.origin);
   url.search = new URLSearchParams(parameters);
-  const headers = {
-    Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
-    "Content-Type": "application/json",
-  };
+  const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), replicas.controller.signal]);
   let response, blob;
   try {
@@ -56,10 +53,12 @@ async function fetchBlob(method, path, { parameters = {}, body, timeoutMs = REQU
 
 /** Every request of the API is idempotent, so it is repeated while a replica could serve it. */
 async function sendRequest(method, path, options = {}) {
+  // A sign-out clears the token before its last attempt.
+  const token = sessionStorage.getItem(TOKEN_KEY);
   for (let attemptCount = 1; ; attemptCount++) {
     const { origin } = replicas.current;
     try {
-      return await fetchBlob(method, path, options);
+      return await fetchBlob(method, path, { ...options, token });
     } catch (error) {
       if (!error.isOutage || attemptCount === MAX_ATTEMPT_COUNT) throw error;
       if (replicas.current.origin === origin) await replicas.selectReplica();

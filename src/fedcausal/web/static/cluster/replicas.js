@@ -22,7 +22,10 @@ class ReplicaSelector {
   }
 
   setMembers(members) {
-    this.origins = members.filter(({ url }) => url).map(({ url }) => new URL(url).origin);
+    const listOrigins = (key) => members.filter((item) => item[key]).map((item) => new URL(item[key]).origin);
+    // A browser that uses the institution's certificate does not trust the API ports.
+    const webOrigins = listOrigins("web_url");
+    this.origins = webOrigins.includes(location.origin) ? webOrigins : listOrigins("url");
   }
 
   /** The cluster status needs a token. Before the sign-in, the content security policy lists the members. */

@@ -1,7 +1,8 @@
-import { createElement, createError, createField, createParagraph, setChildren } from "../common/dom.js";
+import { createButton, createElement, createError, createField, createParagraph, setChildren } from "../common/dom.js";
 import { createEdgeIcon } from "../common/marks.js";
-import { getJson, setToken } from "./api.js";
+import { getJson, POLL_TIMEOUT_MS, setToken } from "./api.js";
 import { replicas } from "./replicas.js";
+import { finishSingleSignOn, startSingleSignOn } from "./single_sign_on.js";
 
 async function readToken(file) {
   const token = (await new Response(file).json().catch(() => null))?.token;
@@ -12,8 +13,20 @@ async function readToken(file) {
 /** Resolve once the cluster has accepted a token. */
 export async function signIn() {
   await replicas.discoverMembers();
+  const message = createElement("div");
+  if (await finishSingleSignOn().catch((error) => void setChildren(message, createError(error)))) return;
+  const singleSignOn = createElement("div", { hidden: true });
+  getJson("v1/sign-in", {}, POLL_TIMEOUT_MS).then(
+    (provider) => {
+      if (!provider) return;
+      const label = `Continue with ${new URL(provider.issuer).hostname}`;
+      const attributes = { type: "button" };
+      setChildren(singleSignOn, createButton(label, () => startSingleSignOn(provider), "button primary", attributes));
+      singleSignOn.hidden = false;
+    },
+    () => null,
+  );
   return new Promise((resolve) => {
-    const message = createElement("div");
     const token = createElement("input", { type: "password", autocomplete: "off", required: true });
 
     async function tryToken(pendingToken) {
@@ -23,7 +36,8 @@ export async function signIn() {
         if (!/^[!-~]+$/.test(text))
           throw new Error("This is not a token: a token is printable ASCII without spaces.");
         setToken(text);
-        await getJson("v1/identity");
+        const { role } = await getJson("v1/identity");
+        if (role === "monitor") throw new Error("The role monitor may read only the cluster's health.");
         resolve();
       } catch (error) {
         setToken(null);
@@ -42,6 +56,7 @@ export async function signIn() {
         "form",
         { class: "card sign-in", onsubmit },
         createElement("h1", {}, createEdgeIcon("partial"), "fedcausal"),
+        singleSignOn,
         createParagraph(
           "Sign in with the credential file from your administrator. Only its token is sent.",
           "muted",

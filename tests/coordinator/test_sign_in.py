@@ -1,0 +1,117 @@
+"""The validation of ID tokens, the life of a session, and the options of the web certificate."""
+
+import asyncio
+import time
+
+import pytest
+from joserfc import jwt
+from joserfc.jwk import ECKey, KeySet, OctKey
+from msgspec.structs import replace
+
+from fedcausal.api.sign_in import ProviderMetadata, SignInProvider, SignInSettings
+from fedcausal.coordinator.http.authentication import UnauthenticatedError, authenticate_caller
+from fedcausal.coordinator.openid_connect import ProviderUser, discover_provider, validate_id_token
+from fedcausal.coordinator.state.commands.sessions import MAX_SESSION_COUNT, SetSignInProvider, StartSession
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.restoration import start_generation
+from fedcausal.protocol.errors import AuthorizationError, InputError
+from tests.support.commands import run_command
+
+ISSUER = "https://login.example.org"
+SETTINGS = SignInSettings(ISSUER, "fedcausal", {"epidemiology": "analyst"}, client_secret="s" * 32)
+PROVIDER = SignInProvider(SETTINGS, ProviderMetadata(ISSUER, ISSUER, ISSUER, ISSUER))
+KEY = ECKey.generate_key("P-256")
+
+
+def validate_claims(key=KEY, algorithm="ES256", **changes):
+    now = int(time.time())
+    claims = {"iss": ISSUER, "aud": "fedcausal", "sub": "17", "nonce": "n", "iat": now, "exp": now + 60}
+    claims |= {"email": "alice@example.org", "groups": ["staff", "epidemiology"], **changes}
+    id_token = jwt.encode(
+        {"alg": algorithm}, {name: item for name, item in claims.items() if item is not None}, key
+    )
+    return validate_id_token(SETTINGS, id_token, KeySet([KEY]).as_dict(private=False), "n")
+
+
+def create_state(started_at):
+    state = State("", {}, {}, {}, sign_in_provider=PROVIDER, clock=started_at)
+    StartSession("hash", "oidc/alice", ("epidemiology",), ISSUER).apply(state)
+    return state
+
+
+def test_valid_id_token_names_the_user_and_its_mapped_groups():
+    expected = ProviderUser("oidc/alice@example.org", "17", ("epidemiology",))
+    assert validate_claims() == validate_claims(groups="epidemiology", aud=["fedcausal"]) == expected
+    assert validate_claims(groups="epidemiology students").groups == validate_claims(groups=None).groups == ()
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"iss": "https://other.example.org"},
+        {"aud": "other"},
+        {"aud": ["fedcausal", "other"], "azp": "other"},
+        {"nonce": "other"},
+        {"nonce": None},
+        {"exp": 1_000_000},
+        {"exp": None},
+        {"email": None},
+        {"email": "alice\n"},
+        {"email_verified": False},
+        {"key": ECKey.generate_key("P-256")},
+        {"key": OctKey.import_key(SETTINGS.client_secret), "algorithm": "HS256"},
+    ],
+)
+def test_invalid_id_token_is_refused(changes):
+    with pytest.raises(AuthorizationError):
+        validate_claims(**changes)
+
+
+@pytest.mark.parametrize("issuer", ["http://login.example.org", "login.example.org", "https://"])
+def test_issuer_without_tls_is_refused_before_any_request(issuer):
+    with pytest.raises(InputError, match="must start with https://"):
+        asyncio.run(discover_provider(replace(SETTINGS, issuer=issuer)))
+
+
+def test_session_expires():
+    assert authenticate_caller(create_state(time.time()), "hash").roles == ("analyst",)
+    with pytest.raises(UnauthenticatedError, match="expired"):
+        authenticate_caller(create_state(time.time() - SETTINGS.session_lifetime), "hash")
+
+
+def test_sessions_of_one_user_are_bounded():
+    state = create_state(0.0)
+    for index in range(2 * MAX_SESSION_COUNT):
+        StartSession(str(index), "oidc/bob", ("epidemiology",), ISSUER).apply(state)
+    assert list(state.sessions) == ["hash", *map(str, range(MAX_SESSION_COUNT, 2 * MAX_SESSION_COUNT))]
+
+
+def test_changed_settings_and_lost_writes_end_all_sessions():
+    SetSignInProvider(PROVIDER).apply(state := create_state(0.0))
+    assert state.sessions
+    changed = replace(PROVIDER, settings=replace(SETTINGS, roles_by_group={"epidemiology": "viewer"}))
+    SetSignInProvider(changed).apply(state)
+    assert not state.sessions
+    start_generation(state := create_state(0.0))
+    assert not state.sessions and state.sign_in_provider is None
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        (["--web-url=https://localhost"], "must be given together"),
+        (["--web-url=localhost", "--web-certificate=absent", "--web-key=absent"], "must have the form"),
+        (
+            ["--web-url=https://localhost/app", "--web-certificate=absent", "--web-key=absent"],
+            "must have the form",
+        ),
+        (
+            ["--web-url=https://localhost", "--web-certificate=absent", "--web-key=absent"],
+            "cannot load the web",
+        ),
+    ],
+)
+def test_invalid_web_options_are_refused(tmp_path, monkeypatch, options, cause):
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
+    result = run_command("coordinator", "serve", tmp_path, *options)
+    assert result.exit_code == 2 and cause in result.stderr
