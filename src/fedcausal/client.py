@@ -26,6 +26,7 @@ from fedcausal.effects.fit_messages import (
     FitStatus,
     build_effect_request,
 )
+from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
 from fedcausal.evidence.explanation.stability import EdgeStability
@@ -290,6 +291,19 @@ class Client:
 
     def get_roster(self, search_id: str = api.LATEST) -> Roster:
         return self._call(api.GET_GRAPH_ROSTER, search_id=search_id)
+
+    def describe_variables(
+        self,
+        variables: Iterable[str] = (),
+        search_id: str = api.LATEST,
+        *,
+        by_site: bool = False,
+        by: str | None = None,
+    ) -> Description:
+        """Return counts, missing shares, and levels or quartiles, by default of all variables. It is free."""
+        names = (variables,) if isinstance(variables, str) else tuple(variables)
+        request = DescriptionRequest(names, by_site, by or "")
+        return self._call_slow(endpoints.DESCRIBE_VARIABLES, request, search_id=search_id)
 
     def explain_pair(self, x: str, y: str, search_id: str = api.LATEST) -> Explanation:
         request = api.PairRequest(x, y)

@@ -10,6 +10,7 @@ from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
 from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.stability import EdgeStability, assess_edges
 from fedcausal.evidence.local_graph import LocalGraph
@@ -42,6 +43,11 @@ class ClusterSource:
 
     def get_roster(self) -> Roster | None:
         return self.client.get_roster(self.search_id)
+
+    def describe_variables(self, request: DescriptionRequest) -> Description:
+        return self.client.describe_variables(
+            request.variables, self.search_id, by_site=request.by_site, by=request.by
+        )
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         return self.client.explain_pair(x, y, self.search_id)
@@ -77,6 +83,13 @@ class FileSource:
 
     def get_roster(self) -> Roster | None:
         return self._graph.roster
+
+    def describe_variables(self, request: DescriptionRequest) -> Description:
+        from fedcausal.evidence.description.summaries import describe_variables
+
+        source = self._graph.inspector.source
+        assert self._graph.roster
+        return describe_variables(self._graph.roster, source, self._graph.withheld_sites, request)
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         return self._graph.explainer.explain_pair(x, y)

@@ -10,6 +10,7 @@ from typing import Annotated
 import typer
 
 from fedcausal.cli import (
+    analyst_description,
     analyst_effects,
     analyst_evidence,
     analyst_graph,
@@ -55,6 +56,7 @@ app.command("run", rich_help_panel=_LOCAL_PANEL)(local.run_command)
 app.command("reference", rich_help_panel=_LOCAL_PANEL)(local.reference_command)
 app.add_typer(analyst_search.search_app, name="search", rich_help_panel=_ANALYST_PANEL)
 app.add_typer(analyst_graph.graph_app, name="graph", rich_help_panel=_ANALYST_PANEL)
+app.command("describe", rich_help_panel=_ANALYST_PANEL)(analyst_description.describe_command)
 app.command("explain", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.explain_command)
 app.command("test", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.decide_test_command)
 app.command("effect", rich_help_panel=_ANALYST_PANEL)(analyst_effects.estimate_effects_command)

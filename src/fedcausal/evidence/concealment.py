@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedcausal.independence.site_differences import NOTE_PREFIX
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestKey, TestSummary
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
@@ -84,6 +85,8 @@ class Concealment:
             graph,
             edges=tuple(map(self.conceal_finding, graph.edges)),
             separated=tuple(map(self.conceal_finding, graph.separated)),
+            # Each compares one site's values with the other sites'.
+            notes=tuple(note for note in graph.notes if not note.startswith(NOTE_PREFIX)),
             consistent_graphs=tuple(
                 tuple(map(self.conceal_finding, part)) for part in graph.consistent_graphs
             ),

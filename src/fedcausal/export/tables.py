@@ -50,12 +50,12 @@ def list_edge_rows(graph: GraphDocument) -> list[dict[str, Any]]:
 
 
 def format_edge_table(graph: GraphDocument) -> str:
-    return _format_csv([EDGE_COLUMNS, *(list(row.values()) for row in list_edge_rows(graph))])
+    return format_csv([EDGE_COLUMNS, *(list(row.values()) for row in list_edge_rows(graph))])
 
 
 def format_matrix(variables: Sequence[str], matrix: NDArray[np.int8]) -> str:
     rows = ([name, *row] for name, row in zip(variables, matrix.tolist(), strict=True))
-    return _format_csv([["", *variables], *rows])
+    return format_csv([["", *variables], *rows])
 
 
 def escape_formula(text: str) -> str:
@@ -63,7 +63,7 @@ def escape_formula(text: str) -> str:
     return f"'{text}" if text.lstrip("'").lstrip().startswith(("=", "+", "-", "@")) else text
 
 
-def _format_csv(rows: Iterable[Sequence[object]]) -> str:
+def format_csv(rows: Iterable[Sequence[object]]) -> str:
     output = io.StringIO()
     # Quoting all text keeps a name with a semicolon in one cell where that is the list separator.
     writer = csv.writer(output, lineterminator="\n", quoting=csv.QUOTE_NONNUMERIC)

@@ -29,6 +29,11 @@ from fedcausal.independence.moment.subgroup_tests import list_subgroups, restric
 from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
 from fedcausal.independence.records import CANNOT_CONFIRM, RECORD_DTYPE, Records, compute_errors
+from fedcausal.independence.site_differences import (
+    describe_site_differences,
+    find_site_differences,
+    read_site_marginals,
+)
 from fedcausal.independence.strata import select_strata
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.errors import InputError
@@ -98,7 +103,16 @@ class TestEngine:
     @cached_property
     def notes(self) -> tuple[str, ...]:
         """Findings about the variables and the noise, for the published graph."""
-        return collect_notes(self.roster, self.moments)
+        dictionary = self.roster.dictionary
+        marginals = (
+            marginal
+            for item, answer in zip(self.strata, self.marginal_answers, strict=True)
+            for marginal in read_site_marginals(
+                dictionary, item.site_name, item.cohort.variable_names, answer
+            )
+        )
+        differences = find_site_differences(dictionary, marginals)
+        return (*describe_site_differences(differences), *collect_notes(self.roster, self.moments))
 
     @cached_property
     def summary(self) -> Summary:

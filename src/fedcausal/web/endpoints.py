@@ -8,6 +8,7 @@ from fedcausal.api.endpoints import Endpoint, Name, PairRequest, StatusRequest
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import EffectRequest, FitEstimate, FitRequest, FitStatus
 from fedcausal.effects.results import Effect
+from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
 from fedcausal.evidence.explanation.stability import EdgeStability
@@ -44,6 +45,20 @@ class KnowledgeFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 GET_GRAPH_VIEW: Endpoint[None, GraphView] = Endpoint(
     "GET", "/v1/graphs/{search_id}/view", "Get a graph with a layout, for drawing", None, GraphView, "viewer"
+)
+DESCRIBE_VARIABLES: Endpoint[DescriptionRequest, Description] = Endpoint(
+    "POST",
+    "/v1/graphs/{search_id}/description",
+    "Describe the variables from stored answers",
+    DescriptionRequest,
+    Description,
+)
+GET_DESCRIPTION_HTML: Endpoint[DescriptionRequest, bytes] = Endpoint(
+    "GET",
+    "/v1/graphs/{search_id}/description.html",
+    "Get the table of variables, for the web app",
+    DescriptionRequest,
+    bytes,
 )
 EXPLAIN_PAIR: Endpoint[PairRequest, Explanation] = Endpoint(
     "GET",

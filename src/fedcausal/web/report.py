@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from fedcausal.effects.fit_records import Fit
 from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.description.results import DescriptionRequest
+from fedcausal.evidence.description.summaries import describe_variables, is_describable
 from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
 from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.evidence.wording import round_upper_bound
@@ -19,6 +21,7 @@ from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
 from fedcausal.web.offline_page import compress_json, render_app_page
 from fedcausal.web.provenance import Provenance, Publication, create_provenance_sections
+from fedcausal.web.variable_table import create_variable_table
 
 # Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
 # have them too (journal/web-app.md).
@@ -44,6 +47,8 @@ class _ReportData(msgspec.Struct):
     view: GraphView
     dossier_blocks: list[_DossierBlock]
     provenance_html: str
+    # Empty without the answers.
+    variables_html: str
     abridgement_notice: str
     # Variable indices x, y and the separating set, the effect's upper bound, and the flag borderline.
     separations: list[tuple[int, int, list[int], float, bool]]
@@ -66,10 +71,18 @@ def render_report(
         view=view,
         dossier_blocks=blocks,
         provenance_html=str(create_provenance_sections(view)),
+        variables_html=_render_variables(roster, inspector, withheld_sites),
         abridgement_notice=_ABRIDGEMENT_NOTICE,
         separations=_list_separations(graph),
     )
     return render_app_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
+
+
+def _render_variables(roster: Roster, inspector: Inspector | None, withheld_sites: Collection[str]) -> str:
+    if inspector is None or not is_describable(roster):
+        return ""
+    description = describe_variables(roster, inspector.source, withheld_sites, DescriptionRequest())
+    return str(create_variable_table(description))
 
 
 def _build_blocks(

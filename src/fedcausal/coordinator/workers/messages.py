@@ -13,6 +13,7 @@ from fedcausal.api.endpoints import PairRequest, TestPageRequest, TestRequest
 from fedcausal.effects.fit_messages import EffectRequest, FitRequest
 from fedcausal.effects.fit_records import FitBudget
 from fedcausal.evidence.bundle.archive import CohortKey, Signing
+from fedcausal.evidence.description.results import DescriptionRequest
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -101,6 +102,11 @@ class ComputeTests(Message, frozen=True):
     request: TestRequest
 
 
+class DescribeVariables(Message, frozen=True):
+    graph: GraphReference
+    request: DescriptionRequest
+
+
 class ExplainPair(Message, frozen=True):
     graph: GraphReference
     request: PairRequest
@@ -168,6 +174,7 @@ Task = (
     | FindTests
     | ListTests
     | ComputeTests
+    | DescribeVariables
     | ExplainPair
     | FindAdjustment
     | EstimateEffects

@@ -23,6 +23,7 @@ from fedcausal.evidence.bundle.answer_selection import select_answers
 from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
+from fedcausal.evidence.description.summaries import describe_variables
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.evidence.explanation.stability import assess_edges
@@ -85,6 +86,13 @@ class TaskRunner:
                 return msgspec.json.encode(api.TestPage(len(inspector.decided_tests), tests))
             case messages.ComputeTests(roster, request):
                 self._compute_tests(self._get_inspector(roster), request.keys)
+            case messages.DescribeVariables(graph, description_request):
+                inspector, withheld_sites = self._get_graph_inspector(graph), graph.roster.withheld_sites
+                return msgspec.json.encode(
+                    describe_variables(
+                        inspector.roster, inspector.source, withheld_sites, description_request
+                    )
+                )
             case messages.ExplainPair(graph, pair):
                 return msgspec.json.encode(self._find_explainer(graph).explain_pair(pair.x, pair.y))
             case messages.FindAdjustment(graph, pair):

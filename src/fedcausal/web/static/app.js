@@ -8,6 +8,7 @@ import { SearchesPage } from "./cluster/searches_page.js";
 import { signIn } from "./cluster/sign_in.js";
 import { SitesPage } from "./cluster/sites_page.js";
 import { StatusBar } from "./cluster/status_bar.js";
+import { VariablesPage } from "./cluster/variables_page.js";
 import { createButton, createCard, createParagraph, updateChildren } from "./common/dom.js";
 import { formatRoute, readRoute } from "./common/route.js";
 import { Shell } from "./common/shell.js";
@@ -32,7 +33,9 @@ class App {
     this.sitesPage = new SitesPage();
     this.searchesPage = new SearchesPage(this.searchList, (id) => this.openGraph(id, "graph"));
     this.changesPage = new ChangesPage(this.searchList, (names) => this.shell.selectNames(names));
+    this.variablesPage = new VariablesPage();
     const pages = {
+      variables: () => this.source && this.variablesPage.show(this.source),
       sites: () => this.sitesPage.show(this.source?.view),
       searches: () => this.searchesPage.show(),
       changes: () => this.source && this.changesPage.show(this.source.searchId),

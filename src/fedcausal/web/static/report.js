@@ -1,6 +1,7 @@
 // The entry point of report.html. web/report.py inlines it with its imports and the data.
 import {
   createBadge,
+  createCard,
   createElement,
   createParagraph,
   isolateName,
@@ -70,7 +71,10 @@ async function getDossier(data, x, y) {
 
 function showReport(data) {
   const { view } = data;
-  const shell = new Shell({ sites: () => createRosterCard(view) });
+  const shell = new Shell({
+    ...(data.variables_html && { variables: () => createCard("Variables", parseHtml(data.variables_html)) }),
+    sites: () => createRosterCard(view),
+  });
   setChildren(
     shell.status,
     createElement("span", { class: "muted" }, `${view.origin} · roster ${view.roster_version.slice(0, 12)}`),

@@ -1,0 +1,1 @@
+"""What the sites' stored answers say about each variable: `fedcausal describe`."""
