@@ -61,6 +61,8 @@ ROUTES_BY_ROLE = {
         "GET /v1/fits/{fit_id}",
         "GET /v1/graphs/{search_id}",
         "GET /v1/graphs/{search_id}/adjustment",
+        "POST /v1/graphs/{search_id}/description",
+        "GET /v1/graphs/{search_id}/description.html",
         "GET /v1/graphs/{search_id}/diff",
         "GET /v1/graphs/{search_id}/dossier.html",
         "POST /v1/graphs/{search_id}/effects",

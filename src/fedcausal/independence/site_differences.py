@@ -34,7 +34,7 @@ _MAX_NOTE_COUNT = 20
 # A cohort is compared with this many of the largest other sites.
 _REFERENCE_COUNT = 7
 # The largest rank noise at which the quantiles from 0.16 to 0.84, or those from 0.01 to 0.99, are compared.
-_MAX_CENTRAL_RANK_NOISE, _MAX_TAIL_RANK_NOISE = 0.04, 0.004
+_MAX_CENTRAL_RANK_NOISE, _MAX_TAIL_RANK_NOISE = 0.04, 0.02
 # The ratio of magnitudes that shows a unit: by itself, and if the central 68% of the values do not overlap.
 _UNIT_RATIO, _DISJOINT_UNIT_RATIO = 6.0, 1.8
 # A range of quantiles is tied if it is this many times narrower than the range that it is compared with.
@@ -43,8 +43,9 @@ _TIE_RATIO = 10.0
 _HEAP_SPANS = ((1, 3), (2, 4), (3, 5), (4, 6), (5, 7), (6, 8), (7, 9))
 # In distances from the reference's median to its outermost percentile.
 _HEAP_DISTANCE, _OUTLIER_DISTANCE = 1.15, 6.0
-_MIN_PERMUTED_DISTANCE, _MAX_UNEXPLAINED_SHARE = 0.5, 0.25
-_MIN_COMMON_SHARE, _ABSENT_LEVEL_RATIO = 0.1, 20.0
+_STRETCH_RATIO = 2.5
+_MIN_PERMUTED_DISTANCE, _MAX_UNEXPLAINED_SHARE = 0.5, 0.35
+_MIN_COMMON_SHARE, _ABSENT_LEVEL_RATIO = 0.08, 5.0
 
 DifferenceKind = Literal["unit", "coding", "heap"]
 
@@ -111,7 +112,7 @@ def find_site_differences(dictionary: Dictionary, marginals: Iterable[SiteMargin
     for item in marginals:
         if item.marginal.observed_count:
             by_variable.setdefault(item.marginal.variable.name, []).append(item)
-    differences = []
+    differences: list[SiteDifference] = []
     for name, cohorts in by_variable.items():
         comparisons: list[tuple[DifferenceKind, _Comparison]]
         if dictionary.get_variable(name).is_discrete:
@@ -171,7 +172,7 @@ def _compare_units(own: SiteMarginal, other: SiteMarginal) -> str:
         return ""
     first, second = own.quantiles, other.quantiles
     is_disjoint = max(first[LOWER_INDEX], second[LOWER_INDEX]) > min(first[UPPER_INDEX], second[UPPER_INDEX])
-    if not (larger > _UNIT_RATIO * smaller or (is_disjoint and not (own.has_ties and other.has_ties))):
+    if not (larger > _UNIT_RATIO * smaller or (is_disjoint and not (own.has_ties or other.has_ties))):
         return ""
     direction = "larger" if own.magnitude > other.magnitude else "smaller"
     return (
@@ -198,10 +199,14 @@ def _compare_heaps(own: SiteMarginal, other: SiteMarginal) -> str:
         distance = sign * (reference[MEDIAN_INDEX] - values[2])
         tail_length = sign * (reference[MEDIAN_INDEX] - reference[1])
         jump = max(abs(values[index + 1] - values[index]) for index in range(2, MEDIAN_INDEX))
-        is_tied = _TIE_RATIO * abs(values[2] - values[1]) < jump and not other.has_ties
-        is_center_shared = second[1] <= first[MEDIAN_INDEX] <= second[-2]
-        limit = _HEAP_DISTANCE if is_tied else _OUTLIER_DISTANCE
-        if is_center_shared and distance > limit * tail_length > 0:
+        is_tied = _TIE_RATIO * abs(values[2] - values[1]) < jump
+        # The length of the tail, in widths of the central 40%, depends on neither location nor scale.
+        own_width, other_width = (part[MEDIAN_INDEX + 1] - part[MEDIAN_INDEX - 1] for part in (first, second))
+        is_stretched = abs(values[MEDIAN_INDEX] - values[2]) * other_width > (
+            _STRETCH_RATIO * abs(reference[MEDIAN_INDEX] - reference[2]) * own_width
+        )
+        limit = _HEAP_DISTANCE if (is_tied or is_stretched) and not other.has_ties else _OUTLIER_DISTANCE
+        if second[1] <= first[MEDIAN_INDEX] <= second[-2] and distance > limit * tail_length > 0:
             return (
                 f"may have a code for missing values: at least 5% of its values are "
                 f"{'at most' if sign > 0 else 'at least'} about {_format_heap(values[2], second)}, "

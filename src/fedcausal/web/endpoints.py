@@ -52,6 +52,7 @@ DESCRIBE_VARIABLES: Endpoint[DescriptionRequest, Description] = Endpoint(
     "Describe the variables from stored answers",
     DescriptionRequest,
     Description,
+    "viewer",
 )
 GET_DESCRIPTION_HTML: Endpoint[DescriptionRequest, bytes] = Endpoint(
     "GET",
@@ -59,6 +60,7 @@ GET_DESCRIPTION_HTML: Endpoint[DescriptionRequest, bytes] = Endpoint(
     "Get the table of variables, for the web app",
     DescriptionRequest,
     bytes,
+    "viewer",
 )
 EXPLAIN_PAIR: Endpoint[PairRequest, Explanation] = Endpoint(
     "GET",

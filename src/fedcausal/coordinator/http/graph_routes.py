@@ -19,6 +19,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
 from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
+from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.roster import Roster
@@ -26,6 +27,7 @@ from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.web import endpoints
 from fedcausal.web.dossier import render_dossier_from_json
 from fedcausal.web.evidence_sections import create_effect_groups
+from fedcausal.web.variable_table import create_variable_table
 
 router = Router()
 
@@ -42,6 +44,20 @@ async def get_graph(context: Context) -> bytes:
 async def get_graph_roster(context: Context) -> Roster:
     _require_search_id(context)
     return await context.node.store.read_roster((await resolve_graph(context)).roster_version)
+
+
+@router.serve(endpoints.DESCRIBE_VARIABLES, Consistency.QUORUM)
+async def describe_variables(context: Context, request: DescriptionRequest) -> bytes:
+    return await context.node.services.run_read_task(
+        messages.DescribeVariables(await resolve_graph(context), request)
+    )
+
+
+@router.serve(endpoints.GET_DESCRIPTION_HTML, Consistency.QUORUM)
+async def get_description_html(context: Context, request: DescriptionRequest) -> Response:
+    description = msgspec.json.decode(await describe_variables(context, request), type=Description)
+    content = await asyncio.to_thread(create_variable_table, description)
+    return Response(content, headers={"Cache-Control": "no-store"}, media_type="text/html")
 
 
 @router.serve(endpoints.EXPLAIN_PAIR, Consistency.QUORUM, priority=Priority.INTERACTIVE)

@@ -13,6 +13,9 @@ from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES, Marginal
 
 Floats = NDArray[np.float64]
 
+# The error of a rank that the histograms' cells and the interpolation leave without any noise.
+RANK_RESOLUTION = 0.005
+
 _POINT_COUNT = 500
 _KNOT_SCORES = np.array([NormalDist().inv_cdf(probability) for probability in QUANTILE_PROBABILITIES])
 _POINT_SCORES = np.array(
@@ -26,7 +29,7 @@ _FRACTIONS = ((_POINT_SCORES - _KNOT_SCORES[_INTERVALS]) / _WIDTHS).clip(0, 1)
 def list_weighted_points(marginal: Marginal) -> tuple[Floats, Floats]:
     """Return values, and the record count that each stands for.
 
-    The quantile function is a monotone cubic in the normal score (Fritsch and Butland, 1984).
+    The quantile function is a monotone cubic in the normal score, with harmonic means as tangents.
     """
     knots = np.sort(marginal.quantiles)
     slopes = np.diff(knots) / np.diff(_KNOT_SCORES)
@@ -56,7 +59,7 @@ def estimate_quartiles(cohorts: Sequence[SiteMarginal]) -> tuple[Estimate, ...]:
     count_noise = math.hypot(
         *(c.rank_noise * (c.marginal.observed_count - c.marginal.zero_count) for c in cohorts)
     )
-    rank_noise = count_noise / sum(cohort.marginal.observed_count for cohort in cohorts)
+    rank_noise = math.hypot(count_noise / sum(c.marginal.observed_count for c in cohorts), RANK_RESOLUTION)
     estimates = []
     for probability in (0.25, 0.5, 0.75):
         lower, value, upper = np.interp(probability + rank_noise * np.array([-1, 0, 1]), ranks, values)

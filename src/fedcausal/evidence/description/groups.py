@@ -6,6 +6,9 @@ in the level, so the result is that of the pooled records, with no adjustment fo
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,7 +16,7 @@ from msgspec.structs import replace
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.moments import Moments, MomentTable
 from fedcausal.effects.scales import CohortVariable, LevelScale, Scale, build_scale, select_cohorts
-from fedcausal.evidence.description.distributions import Floats, estimate_moments
+from fedcausal.evidence.description.distributions import RANK_RESOLUTION, Floats, estimate_moments
 from fedcausal.evidence.description.results import Estimate, VariableSummary
 from fedcausal.independence.site_differences import RANK_NOISE_RATIO
 from fedcausal.protocol.errors import InputError
@@ -25,6 +28,24 @@ _MAX_GROUP_COUNT = 20
 _MIN_COUNT_TO_NOISE = 4.0
 # The noise on a mean, in standard deviations, divided by that on a quantile's rank.
 _MEAN_NOISE_RATIO = 3.0
+
+
+class _Outcomes(NamedTuple):
+    """The indicators of a variable's levels, or its value. The axes are cohort, outcome and feature."""
+
+    means: Floats
+    mean_noises: Floats
+    variances: Floats
+    coefficients: Floats
+
+
+class _Group(NamedTuple):
+    level: int
+    # The records that have both variables.
+    size: Estimate
+    missing_share: Estimate
+    # Of each outcome.
+    means: list[Estimate]
 
 
 def summarize_groups(
@@ -76,73 +97,35 @@ class _GroupSummarizer:
         if not len(rows := np.flatnonzero(feature_counts.all(axis=1))):
             return
         widths = feature_counts.max(axis=0).tolist()
-        groups, scale = (
+        group_scale, scale = (
             select_cohorts(self._build_scale(name, width), rows)
             for name, width in zip(names, widths, strict=True)
         )
-        assert isinstance(groups, LevelScale)
-        moments = self._table.read_moments(rows, indices, widths, (groups, scale))
+        assert isinstance(group_scale, LevelScale)
+        moments = self._table.read_moments(rows, indices, widths, (group_scale, scale))
         group_cohorts, cohorts = ([c for row in rows if (c := self._columns[name][row])] for name in names)
-        levels = self._dictionary.get_variable(blank.variable).levels
-        means, mean_noises, coefficients, variances = _describe_outcomes(scale, moments, cohorts)
-        group_block, block = moments.blocks
-        first: list[Estimate] | None = None
-        summaries = []
-        for position in np.argsort(groups.levels).tolist():
-            level, indicator = groups.levels[position], groups.coefficients[:, position]
-            shares = groups.intercepts[:, position] + (indicator * moments.pair_means[:, group_block]).sum(
-                axis=1
+        group_levels, levels = (self._dictionary.get_variable(name).levels for name in names)
+        outcomes = _describe_outcomes(scale, moments, cohorts)
+        groups = list(_iterate_groups(group_scale, group_cohorts, moments, outcomes, is_share=bool(levels)))
+        for group in groups:
+            estimates = group.means
+            if group is not groups[0]:
+                deviation = None if levels else _pool_deviation(moments.record_counts, outcomes, groups)
+                estimates = list(map(partial(_standardize, deviation=deviation), estimates, groups[0].means))
+            missing_share = group.missing_share
+            if not any(cohort.marginal.needs_mask for cohort in cohorts):
+                missing_share = replace(missing_share, value=0.0)
+            summary = replace(
+                blank, group=group_levels[group.level], count=group.size, missing_share=missing_share
             )
-            weights = moments.record_counts * groups.is_released[:, position]
-            share_noises = np.linalg.norm(indicator * moments.pair_mean_noise[:, group_block], axis=1)
-            count, count_noise = float(weights @ shares), float(np.linalg.norm(weights * share_noises))
-            if count <= max(_MIN_COUNT_TO_NOISE * count_noise, 0):
-                continue
-            covariances, noises = (
-                part[:, group_block, block] for part in (moments.covariances, moments.noise)
-            )
-            sums = shares[:, None] * means + np.einsum("cf,cfg,cog->co", indicator, covariances, coefficients)
-            squares = np.einsum("cf,cfg,cog->co", indicator**2, noises**2, coefficients**2)
-            squares += (shares[:, None] * mean_noises) ** 2
-            values, value_noises = weights @ sums / count, np.sqrt(weights**2 @ squares) / count
-            values = values.clip(0, 1) if levels else values
-            estimates = list(map(Estimate, values.tolist(), value_noises.tolist()))
-            first = first or estimates
-            group_sizes = [
-                c.marginal.level_counts[level]
-                for c, weight in zip(group_cohorts, weights, strict=True)
-                if weight
-            ]
-            size_noise = math.hypot(*(c.count_noise for c in group_cohorts))
-            is_masked = any(cohort.marginal.needs_mask for cohort in cohorts)
-            missing_share = Estimate(
-                max(1 - count / int(sum(group_sizes)), 0.0) * is_masked,
-                math.hypot(count_noise, size_noise) / int(sum(group_sizes)),
-            )
-            summaries.append((level, Estimate(round(count), count_noise), missing_share, estimates))
-        if first is None:
-            return
-        deviation = _pool_deviation(moments.record_counts, means, variances, summaries)
-        for level, count_estimate, missing_share, estimates in summaries:
-            if estimates is not first:
-                estimates = [
-                    _standardize(own, base, None if levels else deviation)
-                    for own, base in zip(estimates, first, strict=True)
-                ]
-            group = self._dictionary.get_variable(self._by).levels[level]
-            summary = replace(blank, group=group, count=count_estimate, missing_share=missing_share)
             if isinstance(scale, LevelScale):
-                is_known = scale.is_released[moments.record_counts > 0].all(axis=0)
-                known = sorted(
-                    (index, item)
-                    for index, item, ok in zip(scale.levels, estimates, is_known, strict=True)
-                    if ok
+                # A cohort counts a suppressed level's records under another level.
+                positions = np.flatnonzero(scale.is_released[moments.record_counts > 0].all(axis=0)).tolist()
+                positions.sort(key=scale.levels.__getitem__)
+                summary = replace(
+                    summary, level_shares={levels[scale.levels[i]]: estimates[i] for i in positions}
                 )
-                yield replace(summary, level_shares={levels[index]: item for index, item in known})
-            elif not levels:
-                yield replace(summary, mean=estimates[0])
-            else:
-                yield summary
+            yield summary if levels else replace(summary, mean=estimates[0])
 
     def _build_scale(self, name: str, width: int) -> Scale:
         """An ordinal variable gets the scale of its levels, if its features determine them."""
@@ -152,44 +135,67 @@ class _GroupSummarizer:
         return build_scale(variable, self._columns[name], width)
 
 
-def _describe_outcomes(
-    scale: Scale, moments: Moments, cohorts: Sequence[CohortVariable]
-) -> tuple[Floats, Floats, Floats, Floats]:
-    """Return, by cohort and outcome: the means, their noise, the coefficients on the features, the variances.
-
-    The outcomes are the indicators of the variable's levels, or its value.
-    """
+def _describe_outcomes(scale: Scale, moments: Moments, cohorts: Sequence[CohortVariable]) -> _Outcomes:
     block = moments.blocks[1]
     if isinstance(scale, LevelScale):
         means = scale.intercepts + np.einsum("cog,cg->co", scale.coefficients, moments.pair_means[:, block])
         noises = np.linalg.norm(scale.coefficients * moments.pair_mean_noise[:, None, block], axis=2)
-        return means, noises, scale.coefficients, means * (1 - means)
+        return _Outcomes(means, noises, means * (1 - means), scale.coefficients)
     own = np.array(
         [(0.0, 0.0) if c.marginal.variable.levels else estimate_moments(c.marginal) for c in cohorts]
     )
     shifts = (scale.coefficients * (moments.pair_means - moments.own_means)[:, block]).sum(axis=1)
     rank_noises = np.array([RANK_NOISE_RATIO * c.count_noise / c.marginal.observed_count for c in cohorts])
-    noises = _MEAN_NOISE_RATIO * rank_noises * np.sqrt(own[:, 1])
-    return (own[:, 0] + shifts)[:, None], noises[:, None], scale.coefficients[:, None], own[:, 1:]
+    noises = _MEAN_NOISE_RATIO * np.hypot(rank_noises, RANK_RESOLUTION) * np.sqrt(own[:, 1])
+    return _Outcomes((own[:, 0] + shifts)[:, None], noises[:, None], own[:, 1:], scale.coefficients[:, None])
 
 
-def _pool_deviation(
-    record_counts: Floats,
-    means: Floats,
-    variances: Floats,
-    groups: Sequence[tuple[int, Estimate, Estimate, list[Estimate]]],
-) -> float:
+def _iterate_groups(
+    scale: LevelScale,
+    cohorts: Sequence[CohortVariable],
+    moments: Moments,
+    outcomes: _Outcomes,
+    is_share: bool,
+) -> Iterator[_Group]:
+    """`scale` and `cohorts` are those of the variable whose levels are the groups."""
+    group_block, block = moments.blocks
+    covariances, noises = (part[:, group_block, block] for part in (moments.covariances, moments.noise))
+    for position in np.argsort(scale.levels).tolist():
+        level, indicator = scale.levels[position], scale.coefficients[:, position]
+        shares = scale.intercepts[:, position] + (indicator * moments.pair_means[:, group_block]).sum(axis=1)
+        share_noises = np.linalg.norm(indicator * moments.pair_mean_noise[:, group_block], axis=1)
+        # The count of the pair's records has the noise of one sum too.
+        share_noises = np.hypot(share_noises, shares * moments.pair_mean_noise[:, 0])
+        weights = moments.record_counts * scale.is_released[:, position]
+        count, count_noise = float(weights @ shares), float(np.linalg.norm(weights * share_noises))
+        if count <= _MIN_COUNT_TO_NOISE * count_noise:
+            continue
+        sums = shares[:, None] * outcomes.means
+        sums += np.einsum("cf,cfg,cog->co", indicator, covariances, outcomes.coefficients)
+        squares = (shares[:, None] * outcomes.mean_noises) ** 2
+        squares += np.einsum("cf,cfg,cog->co", indicator**2, noises**2, outcomes.coefficients**2)
+        values, value_noises = weights @ sums / count, np.sqrt(weights**2 @ squares) / count
+        means = list(
+            map(Estimate, (values.clip(0, 1) if is_share else values).tolist(), value_noises.tolist())
+        )
+        members = list(compress(cohorts, weights))
+        total = sum(int(cohort.marginal.level_counts[level]) for cohort in members)
+        missing_noise = math.hypot(count_noise, *(cohort.count_noise for cohort in members)) / total
+        missing_share = Estimate(max(1 - count / total, 0.0), missing_noise)
+        yield _Group(level, Estimate(round(count), count_noise), missing_share, means)
+
+
+def _pool_deviation(record_counts: Floats, outcomes: _Outcomes, groups: Sequence[_Group]) -> float:
     """Return the standard deviation of the first outcome within the groups."""
-    mean = np.average(means[:, 0], weights=record_counts)
-    total = np.average(variances[:, 0] + (means[:, 0] - mean) ** 2, weights=record_counts)
-    between = (
-        sum(count.value * (items[0].value - mean) ** 2 for _, count, _, items in groups) / record_counts.sum()
-    )
-    return math.sqrt(max(total - between, 0.0))
+    means, variances = outcomes.means[:, 0], outcomes.variances[:, 0]
+    mean = np.average(means, weights=record_counts)
+    total = np.average(variances + (means - mean) ** 2, weights=record_counts)
+    between = sum(group.size.value * (group.means[0].value - mean) ** 2 for group in groups)
+    return math.sqrt(max(total - between / record_counts.sum(), 0.0))
 
 
 def _standardize(own: Estimate, base: Estimate, deviation: float | None) -> Estimate:
-    """Without `deviation`, the estimates are shares (Austin, 2009)."""
+    """Without `deviation`, the estimates are shares, whose variances follow from them."""
     if deviation is None:
         deviation = math.sqrt((own.value * (1 - own.value) + base.value * (1 - base.value)) / 2)
     return replace(own, standardized_difference=(own.value - base.value) / deviation if deviation else None)

@@ -31,7 +31,7 @@ class DescriptionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True
 
 class Estimate(msgspec.Struct, frozen=True):
     value: float
-    # About the standard deviation of the privacy noise on `value`.
+    # About the standard deviation of the privacy noise on `value`, and of the histograms' resolution.
     noise: float
     # The most that counts below the sites' count gates can add to `value`.
     max_suppressed: float = 0.0

@@ -20,6 +20,8 @@ from fedcausal.protocol.roster import Roster
 
 # The first whose rosters have answers of version 4.
 _FIRST_TEST_CODE_VERSION = 8
+# A continuous variable spends only 0.3 of its rho on the histogram that has its counts.
+_CONTINUOUS_NOISE_RATIO = 1.8
 
 
 def is_describable(roster: Roster) -> bool:
@@ -98,18 +100,22 @@ def _summarize_cohorts(blank: VariableSummary, cohorts: Sequence[SiteMarginal]) 
         )
     else:
         count = _add_counts([cohort.marginal.observed_count for cohort in cohorts], cohorts)
-        blank = replace(blank, quartiles=estimate_quartiles(cohorts))
+        quartiles = estimate_quartiles(cohorts)
+        if blank.type == "count":
+            quartiles = tuple(replace(item, value=float(round(item.value))) for item in quartiles)
+        blank = replace(blank, quartiles=quartiles)
     total = Estimate(count.value + missing.value, math.hypot(count.noise, missing.noise))
     return replace(blank, count=count, missing_share=_divide_count(missing, total))
 
 
 def _add_counts(counts: Sequence[int], cohorts: Sequence[SiteMarginal]) -> Estimate:
     """A count of 0 has failed the count gate."""
-    pairs = list(zip(counts, cohorts, strict=True))
+    ratio = 1.0 if cohorts[0].marginal.variable.is_discrete else _CONTINUOUS_NOISE_RATIO
+    pairs = [(count, ratio * cohort.count_noise) for count, cohort in zip(counts, cohorts, strict=True)]
     return Estimate(
         sum(counts),
-        math.hypot(*(cohort.count_noise for count, cohort in pairs if count)),
-        sum(GATE_NOISE_RATIO * cohort.count_noise for count, cohort in pairs if not count),
+        math.hypot(*(noise for count, noise in pairs if count)),
+        sum(GATE_NOISE_RATIO * noise for count, noise in pairs if not count),
     )
 
 
