@@ -33,6 +33,24 @@ groups:
       - alert: FedcausalSearchFailed
         expr: max(fedcausal_searches{state="failed"}) > max(fedcausal_searches{state="failed"} offset 12h)
         annotations: {summary: "A search failed in the last 12 hours. Run `fedcausal search list`."}
+      - alert: FedcausalGraphPublished
+        expr: max(changes(fedcausal_last_publication_time_seconds[15m])) > 0
+        labels: {severity: info}
+        annotations: {summary: "A new official graph is published. Run `fedcausal graph show`."}
+      - alert: FedcausalGraphStale
+        expr: time() - max(fedcausal_last_publication_time_seconds > 0) > 2 * 86400
+        annotations: {summary: "The official graph is over two days old. Run `fedcausal search list`."}
+      - alert: FedcausalApprovalNeeded
+        expr: max by (site) (fedcausal_site_needs_approval) == 1
+        for: 30m
+        annotations: {summary: "Site {{ $labels.site }} needs an approval. Its steward runs `fedcausal site status`."}
+      - alert: FedcausalBudgetLow
+        expr: max by (site) (fedcausal_site_budget_is_low) == 1
+        annotations: {summary: "The privacy budget of site {{ $labels.site }} is near its end."}
+      - alert: FedcausalWebhookFailing
+        expr: max(fedcausal_pending_notifications) > 0
+        for: 15m
+        annotations: {summary: "The webhook accepts no notification. Run `fedcausal cluster webhook`."}
       - alert: FedcausalSiteOffline
         expr: max by (site) (fedcausal_site_is_online) == 0
         for: 1h

@@ -116,6 +116,9 @@ ROUTES_BY_ROLE = {
         "PUT /v1/identities/{name}/token",
         "DELETE /v1/searches/{search_id}",
         "POST /v1/sites/{name}/confirm-consent",
+        "DELETE /v1/webhook",
+        "GET /v1/webhook",
+        "PUT /v1/webhook",
     ],
 }
 

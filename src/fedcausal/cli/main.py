@@ -20,6 +20,7 @@ from fedcausal.cli import (
     operator,
     operator_audit,
     operator_sign_in,
+    operator_webhook,
     site,
 )
 from fedcausal.cli.analyst_output import print_line
@@ -70,6 +71,9 @@ operator.cluster_app.command("audit")(operator_audit.audit_command)
 operator.cluster_app.command("set-oidc")(operator_sign_in.set_oidc_command)
 operator.cluster_app.command("unset-oidc")(operator_sign_in.unset_oidc_command)
 operator.cluster_app.command("up")(local.cluster_up_command)
+operator.cluster_app.command("set-webhook")(operator_webhook.set_webhook_command)
+operator.cluster_app.command("webhook")(operator_webhook.show_webhook_command)
+operator.cluster_app.command("delete-webhook")(operator_webhook.delete_webhook_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
 refuse_repeated_options(app)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from fedcausal.cli import site_approval, site_output, site_records, site_recovery
+from fedcausal.cli import site_approval, site_output, site_records, site_recovery, site_status
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.cli.site_recovery import SiteArgument
@@ -76,6 +76,7 @@ def enrol_site(
         print_line(f"Next: fedcausal site approve {site_directory}")
 
 
+site_app.command("status")(site_status.show_status)
 site_app.command("check")(site_records.check_data)
 site_app.command("snapshot")(site_records.freeze_data)
 site_app.command("approve")(site_approval.approve_study)
@@ -148,5 +149,6 @@ def withdraw_site(site_directory: SiteArgument) -> None:
     )
 
 
+site_app.command("detach-secret")(site_status.detach_secret)
 site_app.command("recover")(site_recovery.recover_site)
 site_app.command("confirm-spending")(site_recovery.confirm_spending)

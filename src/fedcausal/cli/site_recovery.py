@@ -55,7 +55,8 @@ def recover_site(
     directory = SiteDirectory(site_directory)
     if invitation or secret or checkpoint or not directory.config_path.exists():
         credential_path = invitation or directory.credential_path
-        if not (invitation or credential_path.exists()) or not (secret or directory.secret_path.exists()):
+        has_secret = secret or directory.secret_path.exists() or directory.detached_secret_path.exists()
+        if not (invitation or credential_path.exists()) or not has_secret:
             raise InputError(
                 f"{site_directory} lacks its credential or secret; pass --invitation and --secret"
             )

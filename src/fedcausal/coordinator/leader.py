@@ -6,6 +6,7 @@ import logging
 from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
 from fedcausal.coordinator.fits.run import FitSupervisor
 from fedcausal.coordinator.maintenance import Maintenance
+from fedcausal.coordinator.notifications.notifier import Notifier
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.run import SearchRun
 from fedcausal.coordinator.services import Services
@@ -23,7 +24,7 @@ _COMPUTE_SLOT_COUNTS = {"official": 2, "exploratory": 4}
 
 
 class Leader:
-    def __init__(self, services: Services, term: int, quota: StorageQuota) -> None:
+    def __init__(self, services: Services, term: int, quota: StorageQuota, cluster_id: str) -> None:
         self.writer = Writer(services.store, term)
         self.upgrade = ClusterUpgrade(self.writer)
         self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
@@ -32,6 +33,7 @@ class Leader:
         self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
         self._runs: dict[str, asyncio.Task[None]] = {}
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
+        self.notifier = Notifier(self.writer, cluster_id)
         duties = (
             maintenance.seal_segments,
             maintenance.record_presence,
@@ -39,6 +41,8 @@ class Leader:
             maintenance.compact_state,
             self.upgrade.upgrade_format,
             self.site_service.discard_idle_uploads,
+            self.notifier.queue_notifications,
+            self.notifier.deliver_notifications,
             self._supervise_searches,
             FitSupervisor(services, self.writer, self.site_service).supervise_fits,
         )

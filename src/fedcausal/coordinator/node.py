@@ -193,5 +193,5 @@ class Node:
         if self._leader is None and leadership.term is not None:
             logger.info("leadership started", extra={"term": leadership.term})
             self.write_pacer.record_takeover()
-            self._leader = Leader(self.services, leadership.term, self.site_quota)
+            self._leader = Leader(self.services, leadership.term, self.site_quota, self.settings.cluster_id)
         self.leadership_changes.notify()

@@ -23,6 +23,7 @@ from fedcausal.coordinator.http import (
     session_routes,
     site_routes,
     web_app,
+    webhook_routes,
 )
 from fedcausal.coordinator.http.auditing import start_audit
 from fedcausal.coordinator.http.authentication import find_token_owner, read_token_hash
@@ -46,6 +47,7 @@ def create_app(node: Node) -> Starlette:
 
     @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL, is_routine=True)
     async def get_metrics(context: Context) -> Response:
+        await metrics.update_site_conditions()
         return Response(generate_latest(metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
     routers = (
@@ -57,6 +59,7 @@ def create_app(node: Node) -> Starlette:
         audit_routes.router,
         session_routes.router,
         rollback_routes.router,
+        webhook_routes.router,
         web_app.router,
         metrics_router,
     )

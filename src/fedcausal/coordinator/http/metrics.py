@@ -1,8 +1,10 @@
 """Prometheus metrics. Gauges are computed from the replica's state at each scrape."""
 
+import asyncio
 import shutil
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from typing import Any, get_args
 
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
@@ -11,11 +13,17 @@ from prometheus_client.core import GaugeMetricFamily
 from fedcausal.api.endpoints import SearchState
 from fedcausal.coordinator.http.admin_routes import describe_cluster
 from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.notifications.conditions import Condition, list_site_conditions
+from fedcausal.protocol.errors import UnavailableError
+
+# A replica without a quorum may lack an offer, and must still answer a scrape.
+_OFFER_TIMEOUT = 2.0
 
 
 class Metrics:
     def __init__(self, node: Node) -> None:
         self._node = node
+        self._site_conditions: set[Condition] = set()
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -25,6 +33,12 @@ class Metrics:
             ["operation", "status"],
             registry=self.registry,
         )
+
+    async def update_site_conditions(self) -> None:
+        """They need the sites' offers, which `collect` cannot await."""
+        with suppress(TimeoutError, UnavailableError):
+            conditions = await asyncio.wait_for(list_site_conditions(self._node.store), _OFFER_TIMEOUT)
+            self._site_conditions = set(conditions)
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         node, state = self._node, self._node.store.state
@@ -52,6 +66,11 @@ class Metrics:
                 shutil.disk_usage(node.log_config.data_directory).free,
             ),
             ("audit_is_failing", "1 while audit entries cannot be stored.", bool(node.audit_trail.error)),
+            (
+                "pending_notifications",
+                "Not yet accepted by the webhook.",
+                state.webhook and len(state.webhook.pending),
+            ),
             ("site_quota_bytes", "The most that one site may store.", node.site_quota.quota_bytes),
         ):
             yield GaugeMetricFamily(f"fedcausal_{name}", description, value=float(value or 0))
@@ -76,6 +95,12 @@ class Metrics:
             name: float(site.is_online) for name, site in state.sites.items() if not state.has_left(name)
         }
         yield _build_gauge("site_is_online", "1 if the site is polling.", "site", online)
+        for name, description, event in (
+            ("site_needs_approval", "1 if its steward has to approve the study.", "approval_needed"),
+            ("site_budget_is_low", "1 in its last period, or with 80% of its rho spent.", "budget_low"),
+        ):
+            values = {site: float((event, site) in self._site_conditions) for site in online}
+            yield _build_gauge(name, description, "site", values)
         spent = {name: site.spent_rho for name, site in state.sites.items()}
         yield _build_gauge("site_spent_rho", "The most that any one patient was charged.", "site", spent)
         stored = {name: float(site.count_stored_bytes()) for name, site in state.sites.items()}

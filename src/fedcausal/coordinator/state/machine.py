@@ -18,6 +18,7 @@ from fedcausal.coordinator.state.commands import (
     sessions,
     signatures,
     sites,
+    webhooks,
 )
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.log_history import (
@@ -43,7 +44,7 @@ logger = logging.getLogger(__name__)
 _MAX_AUDITED_WRITE_COUNT = 1000
 _COMMAND_TYPES = [
     value
-    for module in (administration, fits, plans, rollbacks, searches, sessions, signatures, sites)
+    for module in (administration, fits, plans, rollbacks, searches, sessions, signatures, sites, webhooks)
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]

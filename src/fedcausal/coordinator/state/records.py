@@ -7,6 +7,7 @@ import msgspec
 from fedcausal.api.audit import AuditEntry
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
 from fedcausal.api.sign_in import SignInProvider
+from fedcausal.api.webhooks import Notification
 from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
 from fedcausal.protocol.errors import NotFoundError
@@ -249,6 +250,15 @@ class ScheduleState(msgspec.Struct):
     set_by: str = ""
 
 
+class WebhookState(msgspec.Struct):
+    url: str
+    stale_after: float
+    # The keys of the conditions that still hold, and whose notification has been queued.
+    queued_keys: set[str]
+    # Undelivered, oldest first.
+    pending: list[Notification] = []
+
+
 class LastWrite(msgspec.Struct, frozen=True, array_like=True):
     number: int
     request_digest: str
@@ -342,6 +352,8 @@ class State(msgspec.Struct):
     sign_in_provider: SignInProvider | None = None
     # By token hash, oldest first.
     sessions: dict[str, Session] = {}
+    # Since format 9.
+    webhook: WebhookState | None = None
     format_version: int = STATE_FORMAT_VERSION
 
     @property

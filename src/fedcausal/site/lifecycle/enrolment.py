@@ -195,6 +195,10 @@ def _read_remaining_history(directory: SiteDirectory, site_name: str) -> History
 def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enrolled: bool) -> bytes | None:
     """Return the secret to install, or None to keep the directory's."""
     path = directory.secret_path
+    if directory.detached_secret_path.exists() and not path.exists():
+        # With `secret`, the directory holds it again.
+        directory.check_detached_secret(secret, "--secret") if secret else directory.read_keys()
+        return secret
     try:
         installed = read_secret(path)
     except InputError as error:

@@ -32,6 +32,7 @@ from fedcausal.site.storage.sealed_history import (
     seal_history,
     unseal_history,
 )
+from fedcausal.site.storage.systemd_credential import locate_credential
 from fedcausal.transport.connection import Credential, read_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint, get_public_key
 
@@ -63,6 +64,11 @@ class SiteDirectory:
     @property
     def secret_path(self) -> Path:
         return self.path / "secret"
+
+    @property
+    def detached_secret_path(self) -> Path:
+        """It holds the key fingerprint of a secret that a systemd credential supplies."""
+        return self.path / "secret-fingerprint"
 
     @property
     def credential_path(self) -> Path:
@@ -289,10 +295,33 @@ class SiteDirectory:
         return earlier_formats.import_config(self.path, content, enrolment, key_fingerprint)
 
     def read_key_fingerprint(self) -> str:
-        return compute_digest(get_public_key(self.read_keys().signing_key))
+        return _compute_key_fingerprint(self.read_keys())
 
     def read_keys(self) -> SiteKeys:
-        return SiteKeys(read_secret(self.secret_path))
+        if self.secret_path.exists() or not self.detached_secret_path.exists():
+            return SiteKeys(read_secret(self.secret_path))
+        secret = read_secret(path := locate_credential())
+        self.check_detached_secret(secret, str(path))
+        return SiteKeys(secret)
+
+    def check_detached_secret(self, secret: bytes, origin: str) -> None:
+        """Under another secret, the same records would get new noise, for a new charge."""
+        expected = read_input(self.detached_secret_path).decode(errors="replace").strip()
+        if (fingerprint := _compute_key_fingerprint(SiteKeys(secret))) != expected:
+            raise InputError(
+                f"{origin} is not the secret of {self.path}: its key fingerprint is {fingerprint}, "
+                f"not {expected}"
+            )
+
+    def detach_secret(self) -> None:
+        """Delete the secret, once the systemd credential has proved to hold it."""
+        with self.hold_lock("config"):
+            fingerprint, path = self.read_key_fingerprint(), locate_credential()
+            if _compute_key_fingerprint(SiteKeys(read_secret(path))) != fingerprint:
+                raise InputError(f"{path} holds another secret than {self.secret_path}, which is kept")
+            write_atomically(self.detached_secret_path, f"{fingerprint}\n".encode())
+            self.secret_path.unlink(missing_ok=True)
+            sync_directory(self.path)
 
     def read_credential(self) -> Credential:
         """Raise InputError if it is for another cluster than the history names, as in an old backup."""
@@ -316,6 +345,10 @@ class SiteDirectory:
             except BlockingIOError as error:
                 raise LockedError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
             yield
+
+
+def _compute_key_fingerprint(keys: SiteKeys) -> str:
+    return compute_digest(get_public_key(keys.signing_key))
 
 
 def read_secret(path: Path) -> bytes:

@@ -1,0 +1,1 @@
+"""Reports events to the operator's webhook."""

@@ -1,0 +1,75 @@
+"""The conditions that the webhook and the metrics report. Each follows from the replicated state."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+from urllib.parse import quote
+
+from fedcausal.api.site_messages import Offer
+from fedcausal.api.webhooks import EventName
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.store import Store
+
+_LOW_BUDGET_SHARE = 0.8
+_SEARCH_EVENTS: dict[str, EventName] = {
+    "published": "search_published",
+    "paused": "search_paused",
+    "failed": "search_failed",
+}
+# The cause of a pause or a failure can hold counts, so the text names the command that shows it.
+_TEXTS: dict[EventName, str] = {
+    "webhook_set": "The webhook is set.",
+    "search_published": "Search {} is published.",
+    "search_paused": "Search {} is paused. `fedcausal search status` names the cause.",
+    "search_failed": "Search {} has failed. `fedcausal search status` names the cause.",
+    "approval_needed": "Site {} needs its steward's approval. `fedcausal site status` there says what to do.",
+    "graph_stale": "The official graph, of search {}, is stale. Run `fedcausal search list`.",
+    "budget_low": "The privacy budget of site {} is near its end. Run `fedcausal site status` there.",
+}
+# With these, a chat service makes a link or a mention of a name.
+_MARKUP_CHARACTER = re.compile(r"[<>&@\[\]`*:]")
+
+
+class Condition(NamedTuple):
+    event: EventName
+    subject: str
+
+    @property
+    def key(self) -> str:
+        return f"{self.event}:{self.subject}"
+
+    @property
+    def text(self) -> str:
+        name = _MARKUP_CHARACTER.sub(lambda match: quote(match[0]), self.subject)
+        return "fedcausal: " + _TEXTS[self.event].format(name)
+
+
+def iterate_search_conditions(state: State, stale_after: float, now: float) -> Iterator[Condition]:
+    """With a `stale_after` of 0, no graph is stale."""
+    for search_id, search in state.searches.items():
+        if event := _SEARCH_EVENTS.get(search.status.state):
+            yield Condition(event, search_id)
+    official = next(state.iterate_official_searches(), None)
+    if official and 0 < stale_after < now - (official.status.finished_at or now):
+        yield Condition("graph_stale", official.status.search_id)
+
+
+async def list_site_conditions(store: Store) -> list[Condition]:
+    conditions, state = [], store.state
+    for name, site in list(state.sites.items()):
+        if site.offer and not state.has_left(name):
+            offer = await store.read_offer(site.offer.digest)
+            is_approved = offer.status != "not_approved" and await store.has_approved(
+                offer, state.dictionary_digest
+            )
+            if not is_approved and not offer.recovery_reason:
+                conditions.append(Condition("approval_needed", name))
+            if is_budget_low(offer, site.spent_rho):
+                conditions.append(Condition("budget_low", name))
+    return conditions
+
+
+def is_budget_low(offer: Offer, spent_rho: float) -> bool:
+    """Part of the budget is kept for other purposes, so the calendar can end with much less spent."""
+    is_last_period = bool(offer.exports) and offer.refresh_epoch is None
+    return not offer.is_one_off and (is_last_period or spent_rho > _LOW_BUDGET_SHARE * offer.lifetime_rho)

@@ -1,0 +1,140 @@
+"""What a steward has to do next. Nothing is stored, and nothing is charged."""
+
+import shlex
+from collections.abc import Iterator
+
+import msgspec
+
+from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.privacy.ledger import LedgerError
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.epochs import get_epoch
+from fedcausal.protocol.errors import AuthorizationError, UnavailableError
+from fedcausal.site.calendar_report import build_calendar
+from fedcausal.site.lifecycle.calendar_updates import Forecast, build_forecast
+from fedcausal.site.lifecycle.snapshots import fetch_dictionary
+from fedcausal.site.lifecycle.state import SiteConfig
+from fedcausal.site.reports import build_ledger_report
+from fedcausal.site.storage.directory import LockedError, SiteDirectory
+
+
+class Step(msgspec.Struct, frozen=True):
+    # A stable name for scripts.
+    code: str
+    cause: str
+    # Empty if no command helps.
+    command: str = ""
+    # Until it is done, a search can lack the site.
+    is_required: bool = True
+
+
+class SiteReport(msgspec.Struct, frozen=True):
+    site: str
+    is_serving: bool
+    # None if the coordinator's ledger cannot be read.
+    spent_rho: float | None
+    # In the order in which to take them.
+    steps: tuple[Step, ...]
+
+
+def build_site_report(directory: SiteDirectory, timeout: float) -> SiteReport:
+    config, steps, spent_rho, dictionary = directory.read_config(), [], None, None
+    directory.read_keys()
+    try:
+        dictionary = fetch_dictionary(directory.path, timeout)
+        ledger = build_ledger_report(directory.path)
+        spent_rho = ledger.spent_rho
+        steps += [Step("spending_unconfirmed", warning) for warning in ledger.warnings]
+    except AuthorizationError as error:
+        cause = f"The coordinator refuses the site: {error}. Ask the operator for a new invitation."
+        steps.append(Step("credential_rejected", cause, _format_command(directory, "enrol", "INVITATION")))
+    except UnavailableError as error:
+        cause = f"The coordinator is unavailable: {error}. Check the network and HTTPS_PROXY."
+        steps.append(Step("coordinator_unavailable", cause))
+    except LedgerError as error:
+        steps.append(Step("spending_unconfirmed", str(error), _format_command(directory, "confirm-spending")))
+    if step := _find_blocking_step(directory, config, dictionary):
+        steps.append(step)
+    else:
+        steps += _iterate_calendar_steps(directory, build_forecast(directory, config))
+    if not (is_serving := _is_serving(directory)) and not config.is_withdrawn:
+        steps.append(Step("not_serving", "The service is not running.", _format_command(directory, "serve")))
+    steps.sort(key=lambda step: not step.is_required)
+    return SiteReport(config.site_name, is_serving, spent_rho, tuple(steps))
+
+
+def _find_blocking_step(
+    directory: SiteDirectory, config: SiteConfig, dictionary: Dictionary | None
+) -> Step | None:
+    """`dictionary` is the study's, if the coordinator is available."""
+    snapshot_command, approve_command = (
+        _format_command(directory, "snapshot", "DATA"),
+        _format_command(directory, "approve"),
+    )
+    if config.is_withdrawn:
+        return Step("withdrawn", "The site is withdrawn. An approval lets it rejoin.", approve_command, False)
+    if config.has_conflict or directory.list_missing_cohorts(config.list_required_entries()):
+        cause = (
+            "Two copies of the directory got conflicting commands."
+            if config.has_conflict
+            else "Frozen records are missing."
+        )
+        return Step("needs_recovery", cause, _format_command(directory, "recover"))
+    if (snapshot := config.newest_snapshot) is None:
+        return Step("no_snapshot", "No export is frozen.", snapshot_command)
+    if config.approval is None or config.list_changed_variables(snapshot.dictionary):
+        return Step("not_approved", "The export is not approved.", approve_command)
+    if dictionary and (changed_names := config.list_changed_variables(dictionary)):
+        cause = (
+            f"The study's dictionary defines {', '.join(changed_names)} otherwise, which needs a new export."
+        )
+        return Step("variables_changed", cause, snapshot_command)
+    if dictionary and compute_dictionary_digest(dictionary) not in config.dictionary_digests:
+        return Step("dictionary_changed", "The study has a new dictionary.", approve_command)
+    return None
+
+
+def _iterate_calendar_steps(directory: SiteDirectory, forecast: Forecast) -> Iterator[Step]:
+    config = forecast.config
+    if config.table is None:
+        return
+    calendar = build_calendar(config.table, forecast.charges, forecast.today, 0, 0)
+    has_export = bool(config.list_offered_exports(directory.read_keys()))
+    snapshot_command = _format_command(directory, "snapshot", "DATA")
+    if config.waiting_snapshot:
+        start_date, price = forecast.find_start_date(), forecast.quote_replacement()
+        cause = f"An export waits {f'until {start_date}' if start_date else 'for budget'}."
+        cause += f" It can start now for rho {price.rho:.4g}." if price else ""
+        yield Step(
+            "export_waiting", cause, _format_command(directory, "replace") if price else "", not has_export
+        )
+    elif not has_export:
+        yield Step("no_export", "No export is in service.", snapshot_command)
+    elif config.export and (
+        dates := [day for day in calendar.export_dates if get_epoch(day) > config.export.reservation.epoch]
+    ):
+        if dates[0] <= forecast.today:
+            yield Step("export_due", "This period includes a new full export.", snapshot_command, False)
+        else:
+            yield Step("next_export", f"The next full export is included from {dates[0]}.", "", False)
+    if not any(day > forecast.today for day in calendar.export_dates) and not config.table.options.is_one_off:
+        cause = f"The budget includes no later period, and ends on {calendar.end_date}."
+        yield Step(
+            "budget_low",
+            cause,
+            _format_command(directory, "approve", "--lifetime-rho RHO --years YEARS"),
+            False,
+        )
+
+
+def _is_serving(directory: SiteDirectory) -> bool:
+    try:
+        # A service takes the first lock while it starts, so this probe never makes it exit.
+        with directory.hold_lock("ledger"), directory.hold_lock("serve", should_wait=False):
+            return False
+    except LockedError:
+        return True
+
+
+def _format_command(directory: SiteDirectory, name: str, arguments: str = "") -> str:
+    return f"fedcausal site {name} {shlex.quote(str(directory.path))} {arguments}".strip()
