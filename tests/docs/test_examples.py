@@ -24,6 +24,7 @@ TESTED_PAGES = {
     "docs/local-runs.md",
     "docs/operators.md",
     "docs/search.md",
+    "docs/security.md",
     "docs/simulation.md",
     "docs/stewards.md",
 }
@@ -55,6 +56,16 @@ def test_readme_and_simulation(tmp_path):
     with Terminal(tmp_path) as terminal:
         assert "CONSISTENT" in terminal.run_page("README.md")
         terminal.run_page("docs/simulation.md")
+
+
+def test_bill_of_materials(tmp_path):
+    Terminal(tmp_path).run_page("docs/security.md")
+    document = json.loads((tmp_path / "sbom.cdx.json").read_text())
+    urls = {component["name"]: component["purl"] for component in document["components"]}
+    assert urls["numpy"] == f"pkg:pypi/numpy@{np.__version__}" and urls["cytoscape"].startswith("pkg:npm/")
+    dependencies = {item["ref"]: item["dependsOn"] for item in document["dependencies"]}
+    assert "llvmlite" in dependencies["numba"] and "pytest" not in urls
+    assert {name for names in dependencies.values() for name in names} == set(urls)
 
 
 def test_local_runs(tmp_path):

@@ -1,6 +1,7 @@
 """`describe` on running processes: the command, the client, the graph's notes, the app and the report."""
 
 import io
+import shlex
 
 import msgspec
 import numpy as np
@@ -13,8 +14,9 @@ from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from testbed.coordinator_cluster import wait_until
 from tests.support.app_session import AppSession
-from tests.support.browser import launch_browser, open_page, trust_authority
+from tests.support.browser import find_program, launch_browser, open_page, trust_authority
 from tests.support.commands import run_command
+from tests.support.manual import Terminal, list_blocks
 
 DICTIONARY = """name,type,unit,description
 age,continuous,years,
@@ -81,6 +83,14 @@ def test_the_app_and_the_report_show_the_table_and_the_finding(cluster, tmp_path
         page.get_by_role("link", name="variables").click()
         expect(page.locator("main")).to_contain_text(FINDING)
         expect(page.locator("tbody tr")).to_have_count(3)
+
+
+def test_the_recipe_for_r_reads_edges_and_effects(cluster, tmp_path, monkeypatch):
+    [script] = list_blocks("docs/analysts.md", "r")
+    (tmp_path / "recipe.R").write_text(script.replace('"sex"', '"drug"'))
+    monkeypatch.setenv("FEDCAUSAL_CREDENTIAL", str(cluster.get_credential_path("analyst")))
+    output = Terminal(tmp_path).run_command(f"{shlex.quote(find_program('Rscript'))} recipe.R")
+    assert "adjacent" in output and "Odds ratio of drug" in output
 
 
 def test_a_withheld_site_is_in_no_number_and_no_note(cluster, tmp_path):

@@ -15,6 +15,7 @@ from fedcausal.cli import (
     analyst_evidence,
     analyst_graph,
     analyst_search,
+    bill_of_materials,
     data,
     local,
     operator,
@@ -76,6 +77,7 @@ operator.cluster_app.command("webhook")(operator_webhook.show_webhook_command)
 operator.cluster_app.command("delete-webhook")(operator_webhook.delete_webhook_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
+app.command("sbom", rich_help_panel=_DEPLOYMENT_PANEL)(bill_of_materials.write_sbom_command)
 refuse_repeated_options(app)
 
 
