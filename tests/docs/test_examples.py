@@ -22,6 +22,8 @@ TESTED_PAGES = {
     "docs/effects.md",
     "docs/evidence.md",
     "docs/local-runs.md",
+    # By test_omop_walkthrough.py.
+    "docs/omop.md",
     "docs/operators.md",
     "docs/search.md",
     "docs/security.md",

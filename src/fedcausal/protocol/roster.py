@@ -69,6 +69,11 @@ class RosterSite(msgspec.Struct, frozen=True):
         return sum(cohort.noisy_record_count for cohort in self.cohorts)
 
     @property
+    def extraction(self) -> Extraction | UnsetType:
+        """An export from a study file has no additions, so its site has one cohort."""
+        return self.cohorts[0].extraction if self.cohorts else UNSET
+
+    @property
     def variable_names(self) -> frozenset[str]:
         return frozenset(name for cohort in self.cohorts for name in cohort.variable_names)
 

@@ -7,6 +7,7 @@ import msgspec
 from fedcausal.evidence.noise_free import is_noise_free
 from fedcausal.evidence.wording import describe_waiting
 from fedcausal.graph.phrases import format_count
+from fedcausal.protocol.extraction import describe_extraction
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import ExcludedSite, Roster
 from fedcausal.protocol.settings import SearchSettings
@@ -44,6 +45,8 @@ class SiteView(msgspec.Struct, frozen=True):
     variable_count: int
     cohort_count: int
     waiting: str
+    # Empty unless the export comes from an OMOP study file.
+    extraction: str = ""
 
 
 class Provenance(msgspec.Struct, frozen=True):
@@ -67,6 +70,7 @@ def build_provenance(graph: GraphDocument, roster: Roster, publication: Publicat
             len(site.variable_names),
             len(site.cohorts),
             waiting.get(site.name, ""),
+            describe_extraction(site.extraction) if site.extraction else "",
         )
         for site in roster.sites
     ]
@@ -113,9 +117,12 @@ def create_roster(provenance: Provenance) -> Html:
     text = (
         f"Every test behind the graph uses roster {provenance.roster_version}. Counts {counts} privacy noise."
     )
+    extractions: list[Content] = [
+        (create_name(site.name), f" used {site.extraction}") for site in provenance.sites if site.extraction
+    ]
     headings = "Site", "Status", "Records", "Waiting", "Variables", "Cohorts"
     table = create_table(headings, (create_row("td", cells) for cells in rows))
-    return join_content([create_element("p", text, class_="muted"), table])
+    return join_content([create_element("p", text, class_="muted"), table, create_bullets(extractions)])
 
 
 def create_provenance_sections(provenance: Provenance) -> Html:

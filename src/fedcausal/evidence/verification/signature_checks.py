@@ -1,5 +1,6 @@
 """Whether each answer in a bundle was signed by its site, like the description of its cohort."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -13,7 +14,7 @@ from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedA
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.extraction import find_study_mismatch
+from fedcausal.protocol.extraction import describe_extraction, find_study_mismatch
 from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
@@ -54,6 +55,12 @@ def check_cohorts(keys: Sequence[CohortKey], roster: Roster, needs_signatures: b
     summary = f"the variables and noise plans of {len(cohorts):,} cohorts are signed by their sites"
     if names := sorted({key.site for key in keys if not key.signature}):
         summary = f"the variables and noise plans of {join_some_names(names)} have no site's signature"
+    site_names = defaultdict(list)
+    for site in roster.sites:
+        if site.extraction:
+            site_names[site.extraction].append(site.name)
+    for extraction, group_names in site_names.items():
+        summary += f"; {join_some_names(group_names)} used {describe_extraction(extraction)}"
     return build_check("cohorts", summary, problems, is_partial=needs_signatures and bool(names))
 
 

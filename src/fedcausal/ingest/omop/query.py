@@ -95,10 +95,6 @@ def list_concept_sets(study: Study) -> dict[int, ConceptSet]:
 
 def compile_study(study: Study, cutoff_date: date, locations: TableLocations, dialect: str) -> str:
     definitions = dict(enumerate(study.variables.values()))
-    windows = (
-        (index, f":name_{index}", *(item.window if isinstance(item, WindowedDefinition) else (0, 0)))
-        for index, item in definitions.items()
-    )
     concepts = (
         (index, concept_id, int(item.descendants), is_excluded)
         for index, item in list_concept_sets(study).items()
@@ -111,18 +107,17 @@ def compile_study(study: Study, cutoff_date: date, locations: TableLocations, di
         if isinstance(item, LastValue)
         for unit_id, factor in sorted(item.unit_factors.items())
     )
-    tables = _define_values("study_variable(variable_index, name, first_day, last_day)", windows)
     listed = _define_values(
         "listed_concept(variable_index, concept_id, has_descendants, is_excluded)", concepts
     )
-    tables += [*listed, f"concept_set AS ({_CONCEPT_SETS})"] if listed else []
+    tables = [*listed, f"concept_set AS ({_CONCEPT_SETS})"] if listed else []
     tables += _define_values("listed_unit(variable_index, unit_concept_id, factor, minimum, maximum)", units)
     tables += _define_patients(study.cohort, f"CAST('{cutoff_date.isoformat()}' AS DATE)")
-    groups = defaultdict(list)
+    groups: dict[object, dict[int, Definition]] = defaultdict(dict)
     for index, definition in definitions.items():
-        groups[_get_group_key(definition)].append(index)
+        groups[_get_group_key(definition)][index] = definition
     branches = [f"SELECT person_id, {COHORT_INDEX} AS variable_index, observed_days AS value FROM patient"]
-    branches += [_select_values(definitions[indices[0]], indices) for indices in groups.values()]
+    branches += map(_select_values, groups.values())
     template = f"""
         WITH {", ".join(tables)}
         SELECT CAST(person_id AS BIGINT) AS person_id, CAST(variable_index AS SMALLINT) AS variable_index,
@@ -134,8 +129,12 @@ def compile_study(study: Study, cutoff_date: date, locations: TableLocations, di
 
 def _define_values(signature: str, rows: Iterable[Sequence[object]]) -> list[str]:
     """Return the common table expression of `rows`, or nothing if there are none."""
-    values = ", ".join(f"({', '.join(map(str, row))})" for row in rows)
+    values = _format_rows(rows)
     return [f"{signature} AS (VALUES {values})"] if values else []
+
+
+def _format_rows(rows: Iterable[Sequence[object]]) -> str:
+    return ", ".join(f"({', '.join(map(str, row))})" for row in rows)
 
 
 def _format_float(number: float) -> str:
@@ -180,16 +179,19 @@ def _define_patients(cohort: CohortDefinition, cutoff: str) -> list[str]:
 
 
 def _get_group_key(definition: Definition) -> tuple[object, ...]:
-    """Variables with equal keys differ only in their rows of the common table expressions."""
+    """Variables with equal keys differ only in their rows of the VALUES lists."""
     domain, distinct = getattr(definition, "domain", None), getattr(definition, "distinct", None)
     return type(definition), domain, distinct, bool(getattr(definition, "concepts", None))
 
 
-def _select_values(definition: Definition, indices: Sequence[int]) -> str:
-    """Return the query of `person_id, variable_index, value` for a group whose first is `definition`."""
-    variables = (
-        f"(SELECT * FROM study_variable WHERE variable_index IN ({', '.join(map(str, indices))})) AS v"
+def _select_values(group: Mapping[int, Definition]) -> str:
+    """Return the query of `person_id, variable_index, value` for `group`, which is keyed by index."""
+    definition = next(iter(group.values()))
+    rows = _format_rows(
+        (index, f":name_{index}", *getattr(item, "window", ())) for index, item in group.items()
     )
+    window_columns = ", first_day, last_day" if isinstance(definition, WindowedDefinition) else ""
+    variables = f"(VALUES {rows}) AS v(variable_index, name{window_columns})"
     if isinstance(definition, WindowedDefinition):
         return _aggregate_records(definition, variables)
     source = f"patient AS p JOIN person AS d ON d.person_id = p.person_id CROSS JOIN {variables}"
@@ -215,8 +217,9 @@ def _aggregate_records(definition: WindowedDefinition, variables: str) -> str:
     variable_join = f"CROSS JOIN {variables}"
     if definition.concepts:
         variable_join = f"""
-            JOIN concept_set AS s ON s.concept_id = r.{table.concept_column}
-            JOIN {variables} ON v.variable_index = s.variable_index"""
+            JOIN (SELECT v.*, s.concept_id FROM {variables}
+              JOIN concept_set AS s ON s.variable_index = v.variable_index
+            ) AS v ON v.concept_id = r.{table.concept_column}"""
     source = f"{table.name} AS r {variable_join} JOIN patient AS p ON p.person_id = r.person_id"
     condition = f"{day_offset} BETWEEN v.first_day AND LEAST(v.last_day, p.observed_days)"
     if isinstance(definition, LastValue):

@@ -22,6 +22,7 @@ MAX_DAY_COUNT = 100_000
 _DICTIONARY_ONLY_FIELDS = ("description", "tiered", "derived_from", "applies_if", "cut_points")
 
 ConceptId = Annotated[int, Meta(gt=0, lt=1 << 31)]
+_Concepts = Annotated[frozenset[ConceptId], Meta(min_length=1)]
 _Day = Annotated[int, Meta(ge=-MAX_DAY_COUNT, le=MAX_DAY_COUNT)]
 _Number = Annotated[float, Meta(ge=-1e38, le=1e38)]
 
@@ -31,8 +32,8 @@ class _Table(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forb
 
 
 class ConceptSet(_Table, frozen=True, kw_only=True):
-    # If empty, every record of the domain matches.
-    concepts: frozenset[ConceptId] = frozenset()
+    # Without the key, every record of the domain matches.
+    concepts: _Concepts = frozenset()
     excluded_concepts: frozenset[ConceptId] = frozenset()
     # Applies to both lists.
     descendants: bool = True
@@ -80,7 +81,7 @@ class IndexDate(_Definition, frozen=True, kw_only=True, tag="index_date"):
 
 class Demographic(_Definition, frozen=True, kw_only=True, tag="demographic"):
     domain: PersonDomain
-    concepts: Annotated[frozenset[ConceptId], Meta(min_length=1)]
+    concepts: _Concepts
     excluded_concepts: frozenset[ConceptId] = frozenset()
     descendants: bool = True
 
@@ -91,7 +92,7 @@ class Demographic(_Definition, frozen=True, kw_only=True, tag="demographic"):
 
 class WindowedDefinition(_Definition, frozen=True, kw_only=True):
     domain: Domain
-    concepts: frozenset[ConceptId] = frozenset()
+    concepts: _Concepts = frozenset()
     excluded_concepts: frozenset[ConceptId] = frozenset()
     descendants: bool = True
     # The first and the last day, both included. The index date is day 0.
@@ -124,7 +125,7 @@ class RecordCount(WindowedDefinition, frozen=True, kw_only=True, tag="count"):
 
 class LastValue(WindowedDefinition, frozen=True, kw_only=True, tag="last_value"):
     domain: ValueDomain
-    concepts: Annotated[frozenset[ConceptId], Meta(min_length=1)]
+    concepts: _Concepts
     unit: str
     # By `unit_concept_id`, which is 0 for none: the factor that converts a value to `unit`.
     unit_factors: Annotated[

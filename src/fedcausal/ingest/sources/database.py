@@ -31,8 +31,13 @@ _POSTGRESQL_SESSION = (
     # SQLGlot's literals assume that a backslash is no escape.
     "SET standard_conforming_strings = on",
 )
-# See journal/omop-extraction.md for what each setting gains.
-_POSTGRESQL_SCAN_SETTINGS = ("SET enable_nestloop = off", "SET jit = off", "SET work_mem = '128MB'")
+# The planner takes a concept set for one row, and a cohort for a few. See journal/omop-extraction.md.
+_POSTGRESQL_SCAN_SETTINGS = (
+    "SET enable_nestloop = off",
+    "SET join_collapse_limit = 1",
+    "SET jit = off",
+    "SET work_mem = '128MB'",
+)
 # DuckDB runs in this process, and writes to a temporary directory beyond this limit.
 _DUCKDB_MEMORY_LIMIT = "2GB"
 

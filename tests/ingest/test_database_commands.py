@@ -1,0 +1,218 @@
+"""`site snapshot` and `site check` with --omop and --sql."""
+
+import shutil
+import stat
+import sys
+from datetime import date
+
+import numpy as np
+import pyarrow.csv
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.api.bundle_signing import verify_cohort
+from fedcausal.coordinator.searches.steps import SiteView, decide_step
+from fedcausal.ingest.omop.study_dictionary import load_dictionary
+from fedcausal.ingest.sources.database import connect_database
+from fedcausal.protocol.extraction import Extraction
+from tests.site import test_steward_commands
+from tests.site.test_steward_commands import write_export
+from tests.support import omop_tables
+from tests.support.commands import run_command
+from tests.support.databases import PASSWORD, create_duckdb_file, execute_statements
+
+site = test_steward_commands.site
+STUDY = """
+cohort.index = { domain = "drug" }
+variables.age = { aggregate = "age" }
+variables.ulcer = { aggregate = "any", domain = "condition", concepts = [5], window = [-365, -1] }
+"""
+
+
+def generate_tables(count=6000):
+    generator, ids, days = np.random.default_rng(301), np.arange(count), np.full(count, 19_000)
+    return {
+        **omop_tables.build_vocabulary({"Condition": {5: [6]}}),
+        **omop_tables.build_persons(ids, generator.integers(1930, 2000, count), [omop_tables.MALE] * count),
+        **omop_tables.build_periods(ids, days - 900, days + 900),
+        **omop_tables.build_records("drug", ids, [1] * count, days),
+        **omop_tables.build_records("condition", ids, [6] * count, days - generator.integers(1, 900, count)),
+    }
+
+
+@pytest.fixture
+def study_path(tmp_path):
+    (tmp_path / "study.toml").write_text(STUDY)
+    return tmp_path / "study.toml"
+
+
+@pytest.fixture
+def freeze_study(site, study_path, tmp_path):
+    url = create_duckdb_file(tmp_path / "omop.duckdb", generate_tables())
+    arguments = ("site", "snapshot", site.path, study_path, "--omop", url, "--dictionary", study_path)
+    return lambda *options: run_command(*arguments, *options)
+
+
+def assert_refused(result, expected_message):
+    assert result.exit_code == 2 and expected_message in " ".join(result.stderr.split()), result.stderr
+
+
+def test_offer_signs_the_extraction_and_another_digest_excludes_the_site(
+    site, coordinator, study_path, freeze_study
+):
+    assert freeze_study().exit_code == run_command("site", "approve", site.path, "--yes").exit_code == 0
+    site.start()
+    coordinator.wait_for_offer(lambda offer: offer.cohorts)
+    offer, dictionary = coordinator.offer, load_dictionary(study_path)
+    [cohort], signature = offer.cohorts, offer.cohort_signatures[offer.cohorts[0].cohort_id]
+    extraction = Extraction(dictionary.study_digest, omop_tables.VOCABULARY_VERSION, omop_tables.RELEASE_DATE)
+    assert cohort.extraction == extraction
+    assert verify_cohort(offer.public_key, signature, "north", cohort, dictionary)
+    for change in ({"study_digest": "0" * 64}, {"vocabulary_version": "x"}, {"cutoff_date": date.min}):
+        altered = replace(cohort, extraction=replace(extraction, **change))
+        assert not verify_cohort(offer.public_key, signature, "north", altered, dictionary)
+
+    sites = {"north": SiteView(offer, {}, {cohort.cohort_id: ()}, {cohort.cohort_id: None})}
+    for permissive in (dictionary, replace(dictionary, study_digest="")):
+        assert not decide_step([], permissive, sites, date(2027, 1, 1)).exclusions
+    study_path.write_text(STUDY.replace("-365", "-30"))
+    other = load_dictionary(study_path)
+    exclusion = decide_step([], other, sites, date(2027, 1, 1)).exclusions["north"]
+    assert exclusion.reason == "other_study_file"
+    assert dictionary.study_digest[:12] in exclusion.detail and other.study_digest[:12] in exclusion.detail
+
+
+def test_only_an_equal_extraction_keeps_the_cohort_id(site, coordinator, freeze_study):
+    assert freeze_study().exit_code == run_command("site", "approve", site.path, "--yes").exit_code == 0
+    site.start()
+    coordinator.wait_for_offer(lambda offer: offer.cohorts)
+    cohorts = site.directory.read_config().export.cohorts
+    assert freeze_study().exit_code == 0
+    config = site.directory.read_config()
+    assert config.export.cohorts == cohorts and config.waiting_snapshot is None
+    assert freeze_study("--cutoff-date", "2026-01-01").exit_code == 0
+    config = site.directory.read_config()
+    assert config.newest_snapshot.extraction.cutoff_date == date(2026, 1, 1)
+    assert config.waiting_snapshot or config.export.cohorts[0].cohort_id != cohorts[0].cohort_id
+
+
+def test_study_file_admits_no_other_source(site, study_path, freeze_study, tmp_path):
+    export_path = tmp_path / "saved.parquet"
+    assert freeze_study("--save-export", export_path).exit_code == 0
+    snapshot = ("site", "snapshot", site.path)
+    assert_refused(
+        run_command(*snapshot, export_path, "--dictionary", study_path), "comes from no study file"
+    )
+    assert_refused(run_command(*snapshot, export_path, "--add"), "takes no additions")
+    assert_refused(run_command(*snapshot, study_path, "--mapping", tmp_path / "saved.mapping.toml"), "--omop")
+    (other_path := tmp_path / "other.toml").write_text(STUDY.replace("-365", "-30"))
+    options = ("--omop", tmp_path / "omop.duckdb", "--dictionary", study_path)
+    assert_refused(run_command(*snapshot, other_path, *options), "ask the operator for that file")
+    assert_refused(freeze_study("--save-export", export_path), "a new .parquet file")
+    (tmp_path / "study.mapping.toml").write_text('patient_id = "person_id"\nvariables.age.scale = 12')
+    assert_refused(freeze_study(), "only missing, valid and out_of_bounds")
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_lost_records_return_from_the_saved_export_or_the_database(site, freeze_study, tmp_path, is_saved):
+    assert freeze_study(*["--save-export", tmp_path / "saved.parquet"] * is_saved).exit_code == 0
+    [entry] = site.directory.read_newest_snapshot().cohorts
+    shutil.rmtree(site.directory.get_cohort_path(entry))
+    result = run_command("site", "recover", site.path)
+    if is_saved:
+        assert result.exit_code == 0 and stat.S_IMODE((tmp_path / "saved.parquet").stat().st_mode) == 0o600
+    else:
+        assert_refused(result, "Run it on its database")
+        assert freeze_study().exit_code == 0
+    [recovered] = site.directory.read_newest_snapshot().cohorts
+    assert recovered.content_digest == entry.content_digest
+    assert site.directory.open_cohort(recovered).row_count == 6000
+
+
+def test_printed_sql_runs_and_needs_no_site(create_database, study_path):
+    url = create_database(generate_tables(50))
+    result = run_command("site", "snapshot", "absent", study_path, "--omop", url, "--print-sql")
+    assert "'ulcer'" in result.stdout and "2026-06-30" in result.stdout
+    with connect_database(url) as database:
+        rows = database.fetch_rows(database.select_single_statement(result.stdout, "the output"))
+    assert sum(index == -1 for _, index, _ in rows) == 50
+
+
+def test_sql_file_gives_the_snapshot_of_its_export_with_the_same_checks(site, create_database, tmp_path):
+    export_path = write_export(tmp_path / "export.csv")
+    assert run_command("site", "snapshot", site.path, export_path).exit_code == 0
+    [expected] = site.directory.read_newest_snapshot().cohorts
+    url = create_database({"patients": pyarrow.csv.read_csv(export_path)})
+    execute_statements(url, "ALTER TABLE patients ALTER mrn TYPE NUMERIC(12, 0)")
+    shutil.copy(tmp_path / "export.mapping.toml", tmp_path / "query.mapping.toml")
+
+    def run_query(sql, *options, command="snapshot"):
+        (tmp_path / "query.sql").write_text(sql)
+        return run_command(
+            "site", command, site.path, "--sql", tmp_path / "query.sql", "--database", url, *options
+        )
+
+    assert run_query("SELECT * FROM patients -- a;\n", command="check").exit_code == 0
+    assert run_query("SELECT * FROM patients; -- all of them").exit_code == 0
+    [entry] = site.directory.read_newest_snapshot().cohorts
+    assert (entry.content_digest, entry.identifier_digest) == (
+        expected.content_digest,
+        expected.identifier_digest,
+    )
+    assert_refused(run_query("SELECT * FROM patients WHERE mrn < 900", "--add"), "already in the snapshot")
+    for sql, expected_message in [
+        ("SELECT * FROM patients UNION ALL SELECT * FROM patients WHERE mrn = 7", "the same patient"),
+        ("SELECT * FROM patients WHERE false", "records"),
+        ("SELECT 1; SELECT 2", "exactly one statement"),
+        ("SELECT 'a", "unclosed quote"),
+        ("SELECT * FROM absent", "the query failed"),
+        ("DELETE FROM patients RETURNING *", "read-only"),
+    ]:
+        assert_refused(run_query(sql), expected_message)
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "postgresql://steward:hunter2@/cdm?host=/absent",
+        "postgresql://a%40b:hunter2/#@/cdm?host=/absent",
+        "postgresql:///cdm?host=/absent&password=hunter2",
+        "postgresql:///cdm?host=/absent&ssl%70assword=hunter2",
+        "host=/absent password=hunter2",
+        "steward:hunter2@absent/cdm",
+    ],
+)
+def test_password_in_the_url_is_refused_and_not_repeated(study_path, url):
+    result = run_command("site", "check", "absent", study_path, "--omop", url, "--print-sql")
+    assert_refused(result, "has a password" if not url.startswith("steward") else "neither a postgresql://")
+    assert "hunter2" not in result.stdout + result.stderr
+
+
+def test_password_comes_from_the_environment(postgresql_server, site, study_path, monkeypatch):
+    url = postgresql_server.create_database(generate_tables()).replace("admin@", "steward@")
+    arguments = ("site", "snapshot", site.path, study_path, "--omop", url, "--dictionary", study_path)
+    monkeypatch.setenv("PGPASSWORD", "hunter2")
+    assert_refused(result := run_command(*arguments), "password authentication failed")
+    assert "hunter2" not in result.stderr
+    monkeypatch.setenv("PGPASSWORD", PASSWORD)
+    assert run_command(*arguments).exit_code == 0
+    assert not any(PASSWORD.encode() in path.read_bytes() for path in site.path.rglob("*") if path.is_file())
+
+
+def test_absent_driver_names_its_extra(freeze_study, monkeypatch):
+    monkeypatch.setitem(sys.modules, "duckdb", None)
+    assert_refused(freeze_study(), "pip install '.[duckdb]'")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_message"),
+    [
+        ([], "expected DATA"),
+        (["export.csv", "--schema", "cdm"], "need --omop"),
+        (["--sql", "query.sql"], "go together"),
+        (["--omop", "omop.duckdb"], "needs the study file"),
+        (["export.csv", "--save-export", "new.parquet"], "needs --omop or --sql"),
+    ],
+)
+def test_incomplete_options_are_refused(options, expected_message):
+    assert_refused(run_command("site", "snapshot", "absent", *options), expected_message)

@@ -1,0 +1,280 @@
+"""The compiled query, on PostgreSQL and DuckDB, against a patient-by-patient reading of docs/omop.md."""
+
+import json
+import math
+from collections import defaultdict
+from datetime import date, timedelta
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from fedcausal.ingest.omop import pivot
+from fedcausal.ingest.omop.extract import extract_study
+from fedcausal.ingest.omop.query import TableLocations
+from fedcausal.ingest.omop.study_file import read_study
+from fedcausal.ingest.sources.database import connect_database
+from fedcausal.protocol.errors import InputError
+from tests.support import omop_tables
+from tests.support.databases import execute_statements
+from tests.support.omop_tables import FEMALE, MALE, RECORD_TABLES, RELEASE_DATE, RELEASE_DAY
+
+PATIENT_COUNT = 400
+# Concept 13 has two ancestors in a set, and concept 30 is in none.
+DESCENDANTS = {10: [11, 12, 13], 11: [13], 20: [13, 21], 30: []}
+UNITS = {"unit": "g", "unit_factors": {"1": 1, "2": 0.1, "0": 2}, "lower": 0.5, "upper": 15}
+VARIABLES = {
+    "age": {"aggregate": "age"},
+    "entry": {"aggregate": "index_date"},
+    "female": {"aggregate": "demographic", "domain": "gender", "concepts": [FEMALE]},
+    "male": {"aggregate": "demographic", "domain": "gender", "concepts": [MALE]},
+    "death": {"aggregate": "time_to_first", "domain": "death", "window": [0, 60]},
+    **{
+        f"{domain} {index}": {"aggregate": aggregate, "domain": domain, "window": window, **other}
+        for domain in RECORD_TABLES.keys() - {"death"}
+        for index, (aggregate, window, other) in enumerate(
+            [
+                ("any", [-math.inf, -1], {"concepts": [11]}),
+                ("any", [-5, 20], {"concepts": [10], "descendants": False}),
+                ("any", [0, 0], {}),
+                ("count", [-30, 0], {"concepts": [10, 20]}),
+                ("count", [-10, 10], {"concepts": [10], "excluded_concepts": [11]}),
+                ("count", [1, 30], {"distinct": "days"}),
+                ("count", [5, 30], {"distinct": "concepts", "concepts": [10, 20]}),
+                ("time_to_first", [1, 30], {"concepts": [20]}),
+                ("time_to_first", [10, 25], {"concepts": [10]}),
+                *[("last_value", [-20, 3], {"concepts": [10], **UNITS})]
+                * (domain in ("measurement", "observation")),
+            ]
+        )
+    },
+}
+
+
+def generate_tables():
+    """Dates are dense, so that records fall on every boundary."""
+    generator, ids = np.random.default_rng(301), np.arange(PATIENT_COUNT)
+
+    def draw_days(count):
+        return RELEASE_DAY + generator.integers(-70, 10, count)
+
+    tables = omop_tables.build_vocabulary({"Drug": DESCENDANTS})
+    genders = generator.choice([MALE, FEMALE, 0], PATIENT_COUNT)
+    tables |= omop_tables.build_persons(
+        ids[5:], generator.integers(1930, 2000, PATIENT_COUNT)[5:], genders[5:]
+    )
+    starts = draw_days(2 * PATIENT_COUNT) - 40
+    tables |= omop_tables.build_periods(
+        np.tile(ids, 2), starts, starts + generator.integers(0, 90, len(starts))
+    )
+    for domain in RECORD_TABLES:
+        count = PATIENT_COUNT * {"death": 1, "drug": 8}.get(domain, 20)
+        columns = generator.choice(ids, count), generator.choice([0, 10, 11, 12, 13, 20, 21, 30], count)
+        if domain in ("measurement", "observation"):
+            values = generator.choice([np.nan, *range(20)], count)
+            units, seconds = (
+                generator.choice([np.nan, 1, 2, 3], count),
+                generator.choice([np.nan, 5, 9], count),
+            )
+            tables |= omop_tables.build_values(domain, *columns, draw_days(count), values, units, seconds)
+        else:
+            tables |= omop_tables.build_records(domain, *columns, draw_days(count))
+    starts = draw_days(count := 3 * PATIENT_COUNT)
+    tables["cohort"] = omop_tables.build_table(
+        cohort_definition_id=generator.choice([7, 8], count),
+        subject_id=generator.choice(ids, count),
+        cohort_start_date=starts,
+        cohort_end_date=starts + generator.integers(0, 40, count),
+    )
+    return tables
+
+
+TABLES = generate_tables()
+
+
+def format_value(value):
+    if isinstance(value, dict):
+        return (
+            "{" + ", ".join(f"{json.dumps(key)} = {format_value(item)}" for key, item in value.items()) + "}"
+        )
+    return json.dumps(value).replace("Infinity", "inf")
+
+
+def extract_rows(url, directory, cohort, variables, locations=None, cutoff_date=None):
+    """Also return the warnings."""
+    path, export_path = directory / "study.toml", directory / "export.parquet"
+    path.write_text(f"cohort = {format_value(cohort)}\nvariables = {format_value(variables)}")
+    with connect_database(url) as database:
+        locations = locations or TableLocations()
+        export = extract_study(database, read_study(path), path, locations, cutoff_date, export_path)
+    return pq.read_table(export_path).to_pylist(), export.warnings
+
+
+def is_in_set(concept_id, definition):
+    def is_listed(key):
+        listed, descendants = (
+            definition.get(key, []),
+            DESCENDANTS if definition.get("descendants", True) else {},
+        )
+        return any(concept_id in (item, *descendants.get(item, [])) for item in listed)
+
+    return "concepts" not in definition or (is_listed("concepts") and not is_listed("excluded_concepts"))
+
+
+def compute_expected_rows(cohort, cutoff_date):
+    patients = defaultdict(lambda: defaultdict(list))
+    for name, table in TABLES.items():
+        for row in table.to_pylist():
+            patients[row.get("person_id", row.get("subject_id"))][name].append(row)
+    for person_id in range(PATIENT_COUNT):
+        rows = patients[person_id]
+        if "index" in cohort:
+            entries = [(day, cutoff_date) for day, _, _ in list_records(rows, cohort["index"])]
+        else:
+            entries = [
+                (row["cohort_start_date"], row["cohort_end_date"])
+                for row in rows["cohort"]
+                if row["cohort_definition_id"] == cohort["definition_id"]
+            ]
+        if not (entries and rows["person"]) or (index_date := min(entries)[0]) > cutoff_date:
+            continue
+        earliest = index_date - timedelta(cohort.get("prior_observation_days", 0))
+        period_ends = [
+            end
+            for _, start, end in map(dict.values, rows["observation_period"])
+            if start <= earliest <= index_date <= end
+        ]
+        if not period_ends:
+            continue
+        end_date = min(max(period_ends), cutoff_date)
+        if cohort.get("censor_at_cohort_end"):
+            end_date = min(end_date, max(end for start, end in entries if start == index_date))
+        expected = {"person_id": person_id}
+        for name, definition in VARIABLES.items():
+            values = compute_values(rows, definition, index_date, (end_date - index_date).days)
+            expected |= dict(zip((name, f"{name}_days"), values, strict=False))
+        yield expected
+
+
+def list_records(rows, definition):
+    table, concept_column, date_column = RECORD_TABLES[definition["domain"]]
+    records = ((row[date_column], row[concept_column], row) for row in rows[table])
+    return [record for record in records if is_in_set(record[1], definition)]
+
+
+def compute_values(rows, definition, index_date, observed_days):
+    """Return the value, and the follow-up time if the variable has one."""
+    [person], aggregate = rows["person"], definition["aggregate"]
+    if aggregate in ("age", "index_date"):
+        return [index_date.year - person["year_of_birth"] if aggregate == "age" else index_date]
+    if aggregate == "demographic":
+        return [is_in_set(person["gender_concept_id"], definition) if person["gender_concept_id"] else None]
+    first_day, last_day = definition["window"]
+    end_day = min(last_day, observed_days)
+    records = [((day - index_date).days, *rest) for day, *rest in list_records(rows, definition)]
+    records = [record for record in records if first_day <= record[0] <= end_day]
+    if aggregate == "last_value":
+        candidates = []
+        for day, _, row in records:
+            factor, time = (
+                UNITS["unit_factors"].get(str(row["unit_concept_id"] or 0)),
+                row[f"{definition['domain']}_datetime"],
+            )
+            value = factor and row["value_as_number"] and factor * row["value_as_number"]
+            if value and UNITS["lower"] <= value <= UNITS["upper"]:
+                candidates.append((day, time.second if time else -1, value))
+        return [max(candidates)[2] if candidates else None]
+    days, concepts = {record[0] for record in records}, {record[1] for record in records}
+    count = len({"days": days, "concepts": concepts}.get(definition.get("distinct"), records))
+    value = count if aggregate == "count" else count > 0
+    if aggregate == "any" or first_day < 0:
+        return [value if observed_days >= last_day else None]
+    time = (min(days) if days and aggregate == "time_to_first" else end_day) - first_day + 1
+    return [value, time] if time >= 0 else [None, None]
+
+
+@pytest.mark.parametrize(
+    ("cohort", "cutoff_date"),
+    [
+        ({"index": {"domain": "drug", "concepts": [11]}, "prior_observation_days": 10}, None),
+        ({"index": {"domain": "death"}}, RELEASE_DATE - timedelta(15)),
+        ({"definition_id": 7}, None),
+        ({"definition_id": 8, "censor_at_cohort_end": True}, date(2030, 1, 1)),
+    ],
+)
+def test_every_aggregate_and_domain_equals_its_definition(
+    create_database, tmp_path, monkeypatch, cohort, cutoff_date
+):
+    monkeypatch.setattr(pivot, "BLOCK_ROW_COUNT", 37)
+    rows, _ = extract_rows(create_database(TABLES), tmp_path, cohort, VARIABLES, cutoff_date=cutoff_date)
+    expected = list(compute_expected_rows(cohort, cutoff_date or RELEASE_DATE))
+    assert len(expected) > 100
+    # The index event can determine these.
+    varying_names = VARIABLES.keys() - {"death", "drug 0", "drug 2"}
+    assert all(len({row[name] for row in expected}) > 1 for name in varying_names)
+    assert rows == expected
+
+
+@pytest.mark.parametrize("batch_row_count", [1, 2, 7, 1000])
+def test_pivot_does_not_depend_on_batch_boundaries(tmp_path, monkeypatch, batch_row_count):
+    monkeypatch.setattr(pivot, "BLOCK_ROW_COUNT", 3)
+    variables = dict.fromkeys("ab", VARIABLES["drug 3"])
+    (path := tmp_path / "study.toml").write_text(
+        f"cohort.definition_id = 1\nvariables = {format_value(variables)}"
+    )
+    rows = [(key, index, key + index + 1.0) for key in range(20) for index in (1, -1, 0) if key % 3 != index]
+    batches = pa.table(list(zip(*rows, strict=True)), names=list("xyz")).to_batches(batch_row_count)
+    result = list(pivot.Pivot(read_study(path)).iterate_batches(batches))
+    assert [len(batch) for batch in result] == [3] * 6 + [2]
+    assert pa.Table.from_batches(result).to_pylist() == [
+        {"person_id": key, "a": (key + 1) * (key % 3 != 0), "b": (key + 2) * (key % 3 != 1)}
+        for key in range(20)
+    ]
+
+
+def test_names_stay_text(create_database, tmp_path):
+    schema, vocabulary_schema, table_name = 'a"; DROP TABLE person; --', "Vocabulary's", 'the "cohort"'
+    is_vocabulary = ("concept", "concept_ancestor", "vocabulary").__contains__
+    tables = {
+        (vocabulary_schema if is_vocabulary(name) else schema, name): item for name, item in TABLES.items()
+    }
+    tables["results", table_name] = tables.pop((schema, "cohort"))
+    names = ["x'); DROP TABLE person; --", "back\\", "back\\'", "*/ $1 ? :name_0 %s {0}", 'ö"']
+    locations = TableLocations(schema, vocabulary_schema, f"results.{table_name}")
+    variables, cohort = dict.fromkeys(names, VARIABLES["drug 3"]), {"definition_id": 7}
+    rows, _ = extract_rows(create_database(tables), tmp_path, cohort, variables, locations)
+    assert rows == [
+        {"person_id": row["person_id"], **dict.fromkeys(names, row["drug 3"])}
+        for row in compute_expected_rows(cohort, RELEASE_DATE)
+    ]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_message"),
+    [
+        (
+            "DELETE FROM concept WHERE concept_id = 20",
+            "concept 20 of variable 'x' is not in the table concept",
+        ),
+        ("UPDATE concept SET standard_concept = NULL", "concept 11 of the index event is not a standard"),
+        ("DELETE FROM cdm_source", "pass --cutoff-date"),
+        ("DELETE FROM vocabulary WHERE vocabulary_id = 'None'", "vocabulary_version"),
+        ("DROP TABLE observation_period", "(?s)the query failed.*observation_period"),
+    ],
+)
+def test_unusable_database_is_refused(create_database, tmp_path, statement, expected_message):
+    execute_statements(url := create_database(TABLES), statement)
+    with pytest.raises(InputError, match=expected_message):
+        extract_rows(
+            url, tmp_path, {"index": {"domain": "drug", "concepts": [11]}}, {"x": VARIABLES["drug 3"]}
+        )
+    assert not list(tmp_path.glob("*export*"))
+
+
+def test_steward_is_told_of_unmatched_variables_units_and_domains(create_database, tmp_path):
+    variables = {"old": VARIABLES["drug 0"] | {"window": [-999, -900]}, "test": VARIABLES["measurement 9"]}
+    _, warnings = extract_rows(create_database(TABLES), tmp_path, {"definition_id": 7}, variables)
+    domain_warning, unmatched_warning, unit_warning = warnings
+    assert "concept 10 of variable 'test' has the domain 'Drug'" in domain_warning
+    assert "no record matches 'old'" in unmatched_warning and "'test' is missing for" in unit_warning
