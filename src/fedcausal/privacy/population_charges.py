@@ -1,0 +1,85 @@
+"""The price of a population, its snapshot index in the ledger, and the limits on all populations."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from fedcausal.privacy.accounting import ROUNDING_FACTOR
+from fedcausal.privacy.prices import MAX_EXPORT_FLOOR_SHARE, MIN_EXPORT_RHO, PriceTable
+from fedcausal.privacy.reservations import (
+    FLOOR_SHARE_PER_RHO,
+    MAX_STRATA_PER_COUNT,
+    Charge,
+    Reservation,
+    compose_commitments,
+    list_commitments,
+)
+from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
+from fedcausal.protocol.errors import InputError
+
+# The account pays for this many overlapping populations at the default price.
+_DEFAULT_POPULATION_COUNT = 5
+# The strata of one partition fit beside any export of a calendar.
+_MAX_FLOOR_SHARE = (EPOCH_EXPORT_FLOOR_SHARE - MAX_EXPORT_FLOOR_SHARE) / MAX_STRATA_PER_COUNT
+
+
+def get_population_price(table: PriceTable, rho: float | None = None) -> Price:
+    """Disjoint strata pay one rho and two floor shares, so a rho buys half the floor share of an export's."""
+    account_rho = table.limits["studies"]
+    rho = account_rho / _DEFAULT_POPULATION_COUNT if rho is None else rho
+    if not MIN_EXPORT_RHO <= rho <= account_rho:
+        raise InputError(
+            f"a population's rho must be from {MIN_EXPORT_RHO:g} to the budget for populations, "
+            f"{account_rho:.7g}, not {rho:g}"
+        )
+    return Price(rho, min(FLOOR_SHARE_PER_RHO * rho / MAX_STRATA_PER_COUNT, _MAX_FLOOR_SHARE))
+
+
+def choose_population_index(reservation: Reservation, charges: Iterable[Charge], unused_index: int) -> int:
+    """Return a snapshot index under which no other charged cohort shares a patient with those of `reservation`.
+
+    The cohorts of one reservation are disjoint, because those that they select from are.
+    """
+    reservations = defaultdict[int, set[Reservation | None]](set)
+    for charge in charges:
+        reservations[charge.snapshot_index].add(charge.reservation)
+    shared_indices = [
+        (not any(_is_same_release(reservation, other) for other in others), index)
+        for index, others in reservations.items()
+        if all(_is_same_release(reservation, other) or _is_disjoint(reservation, other) for other in others)
+    ]
+    return min(shared_indices)[1] if shared_indices else unused_index
+
+
+def find_exceeded_limit(table: PriceTable, charges: Sequence[Charge], active: Sequence[Reservation]) -> str:
+    """Describe the limit that the last of `active` would exceed, or return the empty text.
+
+    Every reservation counts with its whole price, so a population that has begun can answer all rounds.
+    """
+    commitments, epoch = list_commitments(charges, active), active[-1].epoch
+    rho = compose_commitments({key: price for key, price in commitments.items() if key.selection}).rho
+    floor_share = compose_commitments(
+        {key: price for key, price in commitments.items() if key.epoch == epoch}
+    ).floor_share
+    if rho / ROUNDING_FACTOR > table.limits["studies"]:
+        return (
+            f"the rho of all populations would reach {rho:.4g}, and the limit is "
+            f"{table.limits['studies']:.4g}; a higher --lifetime-rho raises it"
+        )
+    if floor_share / ROUNDING_FACTOR > EPOCH_EXPORT_FLOOR_SHARE:
+        return (
+            f"the floor share of the export's epoch would reach {floor_share:.4g}, and the limit is "
+            f"{EPOCH_EXPORT_FLOOR_SHARE:g}; an export of a later quarter has a new noise floor"
+        )
+    return ""
+
+
+def _is_same_release(first: Reservation, second: Reservation | None) -> bool:
+    return second is not None and (first.selection, first.price) == (second.selection, second.price)
+
+
+def _is_disjoint(first: Reservation, second: Reservation | None) -> bool:
+    """Populations of different exports can share a patient, whose values may have changed."""
+    if not (first.selection and second and second.selection):
+        return False
+    is_same_export = first.selection.source_index == second.selection.source_index
+    return is_same_export and first.selection.population.is_disjoint(second.selection.population)
