@@ -23,6 +23,7 @@ from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import replace
 
 from fedcausal.protocol.answers import SignedAnswer
 from fedcausal.protocol.dictionary import Dictionary, Variable
@@ -30,6 +31,7 @@ from fedcausal.protocol.encoding import check_format_version, compute_digest, en
 from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import find_study_mismatch
+from fedcausal.protocol.population import MAX_APPROVED_POPULATION_COUNT, Population
 from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
 from fedcausal.transport.credentials import verify_signature
@@ -130,6 +132,8 @@ class UploadReceipt(msgspec.Struct, frozen=True):
 
 class Study(msgspec.Struct, frozen=True):
     dictionary: Dictionary
+    # Every defined population, for the steward to choose from.
+    populations: tuple[Population, ...] = ()
 
 
 class OfferedExport(msgspec.Struct, frozen=True):
@@ -157,6 +161,18 @@ class OfferedExport(msgspec.Struct, frozen=True):
         )
 
 
+class OfferedPopulation(msgspec.Struct, frozen=True):
+    # Its `definitions` have the population. It has one cohort for each of the export in service.
+    export: OfferedExport
+    # Why the site would refuse its first query as "over_budget". Empty if the budget has room.
+    exceeded_limit: str = ""
+
+    @property
+    def name(self) -> str:
+        population = self.export.definitions.population
+        return population.name if population else ""
+
+
 class Offer(msgspec.Struct, frozen=True):
     """Replaces the site's previous offer. Only an "approved" offer has cohorts.
 
@@ -179,7 +195,7 @@ class Offer(msgspec.Struct, frozen=True):
     answer_code_version: int = 1
     # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
     cohort_signatures: Annotated[
-        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=2 * MAX_COHORT_COUNT)
+        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=(2 + MAX_APPROVED_POPULATION_COUNT) * MAX_COHORT_COUNT)
     ] = {}
     # Of `cohorts`, by the noisy counts of the schedule round. 0 if it is below their gate.
     # The quorum needs it if the site fails before it answers a new cohort's CountQuery.
@@ -203,6 +219,8 @@ class Offer(msgspec.Struct, frozen=True):
     # For all fits on the exports of one year, and the most that further fits on `cohorts` may cost.
     fit_allowance: Price = Price(0.0, 0.0)
     fit_remaining: Price = Price(0.0, 0.0)
+    # Those that the steward has approved, and whose variables the export in service has.
+    populations: Annotated[tuple[OfferedPopulation, ...], Meta(max_length=MAX_APPROVED_POPULATION_COUNT)] = ()
 
     @property
     def exports(self) -> tuple[OfferedExport, ...]:
@@ -213,9 +231,35 @@ class Offer(msgspec.Struct, frozen=True):
         return (current, self.previous_export) if self.previous_export else (current,)
 
     @property
+    def cohorts_in_service(self) -> tuple[Cohort, ...]:
+        """Those of the export in service, and of its populations."""
+        return (*self.cohorts, *(cohort for item in self.populations for cohort in item.export.cohorts))
+
+    @property
+    def answerable_cohorts(self) -> tuple[Cohort, ...]:
+        return (*self.cohorts_in_service, *(self.previous_export.cohorts if self.previous_export else ()))
+
+    @property
     def answerable_ids(self) -> tuple[str, ...]:
-        cohorts = (*self.cohorts, *(self.previous_export.cohorts if self.previous_export else ()))
-        return tuple(cohort.cohort_id for cohort in cohorts)
+        return tuple(cohort.cohort_id for cohort in self.answerable_cohorts)
+
+    def select_population(self, name: str) -> "Offer":
+        """Return the offer as if the population were the site's only export. The empty name selects all records.
+
+        It has no cohorts if the site does not offer the population.
+        """
+        if not name:
+            return self
+        selected = tuple(item for item in self.populations if item.name == name)[:1]
+        return replace(
+            self,
+            cohorts=selected[0].export.cohorts if selected else (),
+            definitions=selected[0].export.definitions if selected else Dictionary(()),
+            noisy_record_count=0,
+            previous_export=None,
+            refresh_epoch=None,
+            populations=(),
+        )
 
 
 class OrderedOffer(Offer, frozen=True):
@@ -272,7 +316,15 @@ class HistoryPage(msgspec.Struct, frozen=True):
     history: SealedHistory | None
 
 
-class Reservation(msgspec.Struct, frozen=True):
+class Selection(msgspec.Struct, frozen=True):
+    """The records of `population` in the cohorts that are charged under the snapshot index `source_index`."""
+
+    source_index: _SnapshotIndex
+    population: Population
+
+
+# Without `omit_defaults`, a new field would change the ids of the cohorts of additions.
+class Reservation(msgspec.Struct, frozen=True, omit_defaults=True):
     """The price that an export was put into service at. Each of its disjoint cohorts may use all of it."""
 
     snapshot_index: _SnapshotIndex
@@ -280,6 +332,8 @@ class Reservation(msgspec.Struct, frozen=True):
     # Every release of the export counts against this epoch's floor, whenever it is requested.
     epoch: _Epoch
     price: Price
+    # Only for a population, which has the epoch of its source.
+    selection: Selection | None = None
 
     def __post_init__(self) -> None:
         if not (0 <= self.price.rho <= 1e9 and 0 <= self.price.floor_share <= 1):
@@ -354,6 +408,7 @@ class Consent(msgspec.Struct, frozen=True):
 
     variable_names: tuple[str, ...] = ()
     allows_evidence_bundles: bool = False
+    population_names: tuple[str, ...] = ()
 
 
 class LedgerPage(msgspec.Struct, frozen=True):

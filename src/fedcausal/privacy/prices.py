@@ -13,7 +13,7 @@ ACCOUNT_SHARES: Mapping[Account, float] = {"graph": 0.75, "fits": 0.1, "studies"
 # The part of the lifetime budget for one export in each period. The rest of "graph" is for corrections.
 _REFRESH_SHARE = 0.625
 # Leaves part of the epoch's floor for a correction.
-_MAX_EXPORT_FLOOR_SHARE = 0.625
+MAX_EXPORT_FLOOR_SHARE = 0.625
 # In epochs. The default is the shortest at which the record count times the export's rho reaches the minimum.
 REFRESH_INTERVALS = (1, 2, 4)
 _MIN_RECORD_RHO_PRODUCT = 25_000
@@ -21,7 +21,7 @@ _MIN_RECORD_RHO_PRODUCT = 25_000
 MIN_RECORD_COUNT = 10
 # A budget is positive. This one covers no answer.
 MIN_LIFETIME_RHO = 1e-12
-_MIN_EXPORT_RHO = 1e-6
+MIN_EXPORT_RHO = 1e-6
 
 
 class BudgetOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,7 +42,7 @@ class BudgetOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             ("lifetime_rho", self.lifetime_rho, MIN_LIFETIME_RHO, 1e9),
             ("years", self.year_count, 1, 50),
             ("min_record_count", self.min_record_count, MIN_RECORD_COUNT, 1_000_000),
-            ("search_rho", self.export_rho, _MIN_EXPORT_RHO, 1e6),
+            ("search_rho", self.export_rho, MIN_EXPORT_RHO, 1e6),
         ):
             if value is not None and not lower <= value <= upper:
                 raise InputError(f"{name} must be {lower:.7g} to {upper:.7g}, not {value}")
@@ -81,7 +81,7 @@ class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.first_epoch + period * self.refresh_interval
 
     def get_export_price(self, rho: float) -> Price:
-        floor_share = min(FLOOR_SHARE_PER_RHO * rho, _MAX_EXPORT_FLOOR_SHARE)
+        floor_share = min(FLOOR_SHARE_PER_RHO * rho, MAX_EXPORT_FLOOR_SHARE)
         return Price(rho, EPOCH_EXPORT_FLOOR_SHARE if self.options.is_one_off else floor_share)
 
 
@@ -128,7 +128,7 @@ def build_price_table(
         first_epoch,
         interval,
         period_count,
-        export_rho if export_rho >= _MIN_EXPORT_RHO else 0.0,
+        export_rho if export_rho >= MIN_EXPORT_RHO else 0.0,
         Price(fit_rho, min(FLOOR_SHARE_PER_RHO * fit_rho, EPOCH_FIT_FLOOR_SHARE)),
         {account: committed_rhos.get(account, 0.0) + rho for account, rho in rhos.items()},
         horizon_epoch,

@@ -8,12 +8,14 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.population import Population
 
 VariableType = Literal["continuous", "binary", "ordinal", "categorical"]
 
 MAX_VARIABLE_COUNT = 2000
 MAX_LEVEL_COUNT = 200
 MAX_TIER_NUMBER = 1_000_000
+MAX_CUT_POINT_COUNT = 200
 MAX_UNIT_LENGTH, MAX_DESCRIPTION_LENGTH = 200, 4000
 MIN_HORIZON, MAX_HORIZON = 0.001, 1e6
 
@@ -73,6 +75,13 @@ class Annotation(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown
     description: str = ""
 
 
+class CutPoints(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The ascending `values` of the continuous variable `name` at which a population may start or end."""
+
+    name: str
+    values: tuple[float, ...]
+
+
 # Without `omit_defaults`, a new field would change the version of every stored roster.
 class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     """Variables sorted by name, so that no result depends on the order of rows in variables.csv.
@@ -93,6 +102,9 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     annotations: tuple[Annotation, ...] = ()
     # Of the OMOP study file that every export must come from. Empty if the study has none.
     study_digest: Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{64})?\Z")] = ""
+    cut_points: tuple[CutPoints, ...] = ()
+    # If set, every answer covers only its records.
+    population: Population | None = None
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]
@@ -104,6 +116,8 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             _check_types(self)
         if self.annotations:
             _check_annotations(self)
+        if self.cut_points:
+            _check_cut_points(self)
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -139,6 +153,9 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
         """Its `unit` and `description` are empty if the dictionary has none."""
         return next((item for item in self.annotations if item.name == name), Annotation(name))
 
+    def get_cut_points(self, name: str) -> tuple[float, ...]:
+        return next((item.values for item in self.cut_points if item.name == name), ())
+
     def list_time_names(self, variable_names: Collection[str]) -> list[str]:
         """Return the columns of follow-up time that `variable_names` need, ascending."""
         return sorted({item.time for item in self.follow_ups if item.name in variable_names})
@@ -152,6 +169,7 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             follow_ups=(item for item in self.follow_ups if item.name in kept),
             counts=(name for name in self.counts if name in kept and self.get_follow_up(name)),
             dates=kept.intersection(self.dates),
+            population=self.population,
         )
 
     def select_variables(self, names: Iterable[str]) -> "Dictionary":
@@ -250,6 +268,23 @@ def _check_annotations(dictionary: Dictionary) -> None:
                 )
 
 
+def _check_cut_points(dictionary: Dictionary) -> None:
+    names = [item.name for item in dictionary.cut_points]
+    continuous = {item.name: item for item in dictionary.variables if not item.is_discrete}
+    if names != sorted(continuous.keys() & names):
+        raise ValueError("cut_points must name distinct continuous variables, in ascending order")
+    for item in dictionary.cut_points:
+        variable, limit = continuous[item.name], 700_000 if item.name in dictionary.dates else 1e38
+        lower = -limit if variable.lower is None else max(variable.lower, -limit)
+        upper = limit if variable.upper is None else min(variable.upper, limit)
+        values = sorted({value for value in item.values if lower < value <= upper})
+        if list(item.values) != values or not 0 < len(values) <= MAX_CUT_POINT_COUNT:
+            raise ValueError(
+                f"{item.name!r} needs 1 to {MAX_CUT_POINT_COUNT} distinct cut points in ascending order, "
+                "above its lower bound and not above its upper bound"
+            )
+
+
 def _check_tiers(tiers: Iterable[Tier], causes: dict[str, list[str]]) -> None:
     """Refuse a tier before that of a declared ancestor. The keys of `causes` are in topological order."""
     tiers_by_name = {tier.name: tier for tier in tiers}
@@ -279,6 +314,8 @@ def build_dictionary(
     counts: Iterable[str] = (),
     dates: Iterable[str] = (),
     annotations: Iterable[Annotation] = (),
+    cut_points: Iterable[CutPoints] = (),
+    population: Population | None = None,
 ) -> Dictionary:
     return Dictionary(
         tuple(sorted(variables, key=lambda variable: variable.name)),
@@ -289,4 +326,6 @@ def build_dictionary(
         tuple(sorted(counts)),
         tuple(sorted(dates)),
         tuple(sorted(annotations, key=lambda annotation: annotation.name)),
+        cut_points=tuple(sorted(cut_points, key=lambda item: item.name)),
+        population=population,
     )

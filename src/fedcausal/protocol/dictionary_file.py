@@ -15,6 +15,7 @@ from fedcausal.protocol.dictionary import (
     MAX_TIER_NUMBER,
     MAX_VARIABLE_COUNT,
     Annotation,
+    CutPoints,
     Derivation,
     Dictionary,
     Subgroup,
@@ -71,6 +72,7 @@ def parse_dictionary_rows(path: Path, rows: Mapping[str, dict[str, str]], delimi
     if not 0 < len(rows) <= MAX_VARIABLE_COUNT:
         raise InputError(f"{path} declares {len(rows)} variables; expected 1 to {MAX_VARIABLE_COUNT}")
     bounds = [row.get(column, "") for row in rows.values() for column in ("lower", "upper", "horizon")]
+    bounds += (item for row in rows.values() for item in row.get("cut_points", "").split(_LEVEL_SEPARATOR))
     number_format = infer_number_format(bounds, delimiter)
     variables: dict[str, Variable] = {}
     for line, row in rows.items():
@@ -79,7 +81,7 @@ def parse_dictionary_rows(path: Path, rows: Mapping[str, dict[str, str]], delimi
             if variables.setdefault(fold_text(variable.name), variable) is not variable:
                 raise InputError(f"variable {variable.name!r} is declared twice (letter case is ignored)")
     derivations, subgroups, tiers, names = [], [], [], {variable.name for variable in variables.values()}
-    types = TypeDeclarations(variables, number_format)
+    types, cut_points = TypeDeclarations(variables, number_format), []
     for (line, row), variable in zip(rows.items(), variables.values(), strict=True):
         inputs, condition, tier = (
             _unescape_cell(row.get(column, "").strip()) for column in _DECLARATION_COLUMNS
@@ -101,6 +103,8 @@ def parse_dictionary_rows(path: Path, rows: Mapping[str, dict[str, str]], delimi
                     f"a time has 1 to {MAX_NAME_LENGTH} printable characters; found {time[:200]!r}"
                 )
             types.add_row(variable, fold_text(type_name), time, horizon)
+            if not is_blank(text := _unescape_cell(row.get("cut_points", "").strip())):
+                cut_points.append(_parse_cut_points(variable, text, types))
     try:
         return build_dictionary(
             variables.values(),
@@ -110,6 +114,7 @@ def parse_dictionary_rows(path: Path, rows: Mapping[str, dict[str, str]], delimi
             follow_ups=types.follow_ups,
             counts=types.counts,
             dates=types.dates,
+            cut_points=cut_points,
             annotations=filter(None, map(_parse_annotation, variables.values(), rows.values())),
         )
     except ValueError as error:
@@ -306,6 +311,18 @@ def _parse_annotation(variable: Variable, row: Mapping[str, str]) -> Annotation 
     return Annotation(variable.name, unit, description) if unit or description else None
 
 
+def _parse_cut_points(variable: Variable, text: str, types: TypeDeclarations) -> CutPoints:
+    name, values = variable.name, []
+    if variable.is_discrete:
+        raise InputError(f"{name!r} has levels, so it cannot have cut points; found {text[:200]!r}")
+    for item in map(str.strip, text.split(_LEVEL_SEPARATOR)):
+        try:
+            values.append(parse_day(item) if name in types.dates else parse_number(item, types.number_format))
+        except (NumberError, ValueError) as error:
+            raise InputError(f"the cut point {item[:200]!r} of {name!r} {error}") from error
+    return CutPoints(name, tuple(sorted(map(float, values))))
+
+
 def _parse_tier(name: str, text: str) -> Tier:
     # pandas writes an integer column with empty cells as floats.
     match = re.fullmatch(r"([0-9]{1,7})([.,]00?)?", text)
@@ -342,6 +359,13 @@ def format_dictionary(dictionary: Dictionary) -> str:
     if dictionary.annotations:
         columns["unit"] = {entry.name: entry.unit for entry in dictionary.annotations}
         columns["description"] = {entry.name: entry.description for entry in dictionary.annotations}
+    if dictionary.cut_points:
+        columns["cut_points"] = {
+            entry.name: _LEVEL_SEPARATOR.join(
+                map(format_day if entry.name in dictionary.dates else _format_number, entry.values)
+            )
+            for entry in dictionary.cut_points
+        }
     writer.writerow([*_HEADER, *columns])
     for variable in dictionary.variables:
         levels = "" if variable.type == "binary" else _LEVEL_SEPARATOR.join(variable.levels)

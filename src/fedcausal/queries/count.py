@@ -3,10 +3,7 @@
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from fedcausal.ingest.table import CohortTable
-from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.errors import FedcausalError
@@ -24,31 +21,27 @@ class CountKind(SummaryKind[CountQuery]):
     query_type = CountQuery
     round_name = "count"
     prerequisites = ()
-    sensitivity_argument = "A record adds 1 to the count."
+    sensitivity_argument = "A record adds 1 to the count, or else to that of the population's complement."
 
     def compute_answers(
         self, computation: Computation[CountQuery], queries: Sequence[CountQuery]
     ) -> list[Arrays]:
         [query] = queries
         table, mechanism = computation.table, computation.get_mechanism(query)
-        noisy_count, deviation = add_count_noise(table, mechanism)
-        if not mechanism.apply_count_gate(np.array([table.row_count], np.int64), noisy_count, deviation)[0]:
+        # The cohort's own answers minus a population's describe the complement, so that is gated too.
+        complement = [computation.count_complement()] if computation.dictionary.population else []
+        counts = np.array([table.row_count, *complement], np.int64)
+        # The `count_unit` is 0, because `get_round_price` keeps a total's floor by a limit on rho.
+        noisy_counts, deviation = mechanism.add_noise(
+            "records", counts, l2_sensitivity=1, rho_share=1.0, count_unit=0
+        )
+        if not mechanism.apply_count_gate(counts, noisy_counts, deviation).all():
             raise TooFewRecordsError(
                 f"the cohort has too few records to be clear of min_record_count={mechanism.min_record_count}"
             )
-        return [{"record_count": noisy_count, "noise_deviation": np.array([deviation])}]
+        return [{"record_count": noisy_counts[:1], "noise_deviation": np.array([deviation])}]
 
     def check_answer(self, cohort: Cohort, dictionary: Dictionary, query: CountQuery, arrays: Arrays) -> None:
         check_layout(arrays, {"record_count": (np.int64, (1,)), "noise_deviation": (np.float64, (1,))})
         check_range(arrays, "record_count", 1, MAX_MAGNITUDE)
         check_range(arrays, "noise_deviation", 0, MAX_MAGNITUDE)
-
-
-def add_count_noise(table: CohortTable, mechanism: Mechanism) -> tuple[NDArray[np.int64], float]:
-    """Return the draw behind the answer to CountQuery, before its gate, and its standard deviation.
-
-    The `count_unit` is 0, because `get_round_price` keeps a total's floor by a limit on rho.
-    """
-    return mechanism.add_noise(
-        "records", np.array([table.row_count], np.int64), l2_sensitivity=1, rho_share=1.0, count_unit=0
-    )

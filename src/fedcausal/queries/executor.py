@@ -14,6 +14,7 @@ from fedcausal.protocol.queries import Query
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.follow_up import TruncatedTable
 from fedcausal.queries.kind import Computation, QueryKind
+from fedcausal.queries.population import PopulationTable
 from fedcausal.queries.registry import QUERY_KINDS, get_query_kind
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
@@ -34,7 +35,7 @@ def compute_answers(
 ) -> list[Arrays]:
     """Return one answer for each query. A prerequisite that is not in `queries` comes from `get_released`."""
     answers: dict[Query, Arrays] = {}
-    table = apply_declarations(table, dictionary, cohort.variable_names)
+    whole_table, table = table, apply_declarations(table, dictionary, cohort.variable_names)
 
     def get_answer(query: Query) -> Arrays:
         return answers[query] if query in answers else get_released(query)
@@ -43,7 +44,13 @@ def compute_answers(
         if own_queries := [query for query in dict.fromkeys(queries) if get_query_kind(query) is kind]:
             monitor = _Monitor(kind, table, get_answer, create_mechanism)
             computation = Computation(
-                monitor.table, dictionary, cohort, monitor.get_answer, monitor.get_mechanism, thread_count
+                monitor.table,
+                dictionary,
+                cohort,
+                monitor.get_answer,
+                monitor.get_mechanism,
+                thread_count,
+                lambda: whole_table.row_count - table.row_count,
             )
             answers.update(zip(own_queries, kind.compute_answers(computation, own_queries), strict=True))
             monitor.check_count_gate()
@@ -53,13 +60,13 @@ def compute_answers(
 def apply_declarations(
     table: CohortTable, dictionary: Dictionary, variable_names: Sequence[str]
 ) -> CohortTable:
-    """Return the records that every kind reads: up to each horizon, and with values only in subgroups."""
+    """Return the records that every kind reads: the population's, up to each horizon, and within subgroups."""
     definitions = dictionary.select_definitions(variable_names)
     if definitions.follow_ups:
         table = TruncatedTable(table, definitions.follow_ups)
     if definitions.subgroups:
         table = SubgroupTable(table, find_selectors(definitions, variable_names))
-    return table
+    return PopulationTable(table, definitions) if definitions.population else table
 
 
 class _Monitor:

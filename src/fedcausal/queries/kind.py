@@ -36,6 +36,8 @@ class Computation(Generic[QueryType]):
     # Returns the query's only mechanism, which refuses to spend more than the query's rho.
     get_mechanism: Callable[[QueryType], Mechanism]
     thread_count: int
+    # Returns the number of the cohort's records that are outside the dictionary's population.
+    count_complement: Callable[[], int] = lambda: 0
 
     @property
     def variables(self) -> list[Variable]:

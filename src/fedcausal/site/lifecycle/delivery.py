@@ -78,7 +78,7 @@ def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadl
             if (
                 has_new_offer
                 and approval
-                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles)
+                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles, consent.population_names)
             ):
                 return True
             if time.monotonic() >= deadline:

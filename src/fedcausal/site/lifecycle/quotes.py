@@ -1,11 +1,11 @@
 """The price at which an export can enter service."""
 
-import math
 from collections.abc import Sequence
 
 from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import (
     Charge,
+    compose_commitments,
     list_commitments,
     list_released_reservations,
     sum_committed_rhos,
@@ -18,7 +18,7 @@ _MIN_PRICE_SHARE = 0.25
 
 def is_refresh_included(table: PriceTable, charges: Sequence[Charge], epoch: int) -> bool:
     """Return whether the period of `epoch` has released no export."""
-    released = list_released_reservations(charges)
+    released = (item for item in list_released_reservations(charges) if not item.selection)
     return all(table.get_period(item.epoch) != table.get_period(epoch) for item in released)
 
 
@@ -28,10 +28,10 @@ def quote_export(table: PriceTable, charges: Sequence[Charge], epoch: int) -> Pr
     It is at most the table's price, and takes nothing from the export of a later period.
     """
     commitments = list_commitments(charges, ()).items()
-    used_floor_share = math.fsum(price.floor_share for item, price in commitments if item.epoch == epoch)
+    used_price = compose_commitments({item: price for item, price in commitments if item.epoch == epoch})
     reserved_rho = max(table.period_count - 1 - table.get_period(epoch), 0) * table.export_rho
     available_rho = table.limits["graph"] - sum_committed_rhos(charges, ())["graph"] - reserved_rho
     price = table.get_export_price(min(table.export_rho, available_rho))
-    price = Price(price.rho, min(price.floor_share, EPOCH_EXPORT_FLOOR_SHARE - used_floor_share))
+    price = Price(price.rho, min(price.floor_share, EPOCH_EXPORT_FLOOR_SHARE - used_price.floor_share))
     least = table.get_export_price(table.export_rho).scale_by(_MIN_PRICE_SHARE)
     return price if price.rho >= least.rho > 0 and price.floor_share >= least.floor_share else None

@@ -95,6 +95,7 @@ def _intersect_approvals(first: Approval, second: Approval) -> Approval:
             all(item.is_one_off for item in options),
         ),
         first.allows_evidence_bundles and second.allows_evidence_bundles,
+        tuple(item for item in first.populations if item in second.populations),
     )
 
 

@@ -6,6 +6,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from fedcausal.api.site_messages import Study
 from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.sources.source import MappedSource, adapt_table
 from fedcausal.ingest.table import CohortTable
@@ -52,10 +55,15 @@ class OutdatedDirectoryError(InputError):
     """An export was checked against a manifest that the coordinator's copy has since replaced."""
 
 
+def fetch_study(site_directory: Path, timeout: float = _STUDY_TIMEOUT) -> Study:
+    """Only the steward's approval selects a population, so one in the dictionary is ignored."""
+    with open_link(SiteDirectory(site_directory), timeout) as link:
+        study = link.get_study()
+    return replace(study, dictionary=replace(study.dictionary, population=None))
+
+
 def fetch_dictionary(site_directory: Path, timeout: float = _STUDY_TIMEOUT) -> Dictionary:
-    directory = SiteDirectory(site_directory)
-    with open_link(directory, timeout) as link:
-        return link.get_study().dictionary
+    return fetch_study(site_directory, timeout).dictionary
 
 
 def take_snapshot(

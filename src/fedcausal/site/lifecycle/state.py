@@ -15,6 +15,7 @@ from fedcausal.protocol.dictionary import Dictionary, FollowUp, Variable
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
+from fedcausal.protocol.population import MAX_APPROVED_POPULATION_COUNT, Population
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -27,17 +28,38 @@ def list_columns(dictionary: Dictionary, variable_names: Iterable[str]) -> tuple
     return tuple(sorted(names.union(dictionary.list_time_names(names))))
 
 
+class PopulationApproval(_Record, frozen=True):
+    population: Population
+    # Of its rounds on each export. It is paid only if a search requests them.
+    price: Price
+
+
 class Approval(_Record, frozen=True):
     variable_names: tuple[str, ...]
     options: BudgetOptions = BudgetOptions()
     allows_evidence_bundles: bool = True
+    # Ascending by name.
+    populations: tuple[PopulationApproval, ...] = ()
 
     def __post_init__(self) -> None:
         if not self.variable_names:
             raise InputError("an approval needs at least one variable")
+        if len(self.populations) > MAX_APPROVED_POPULATION_COUNT:
+            raise InputError(
+                f"an approval has at most {MAX_APPROVED_POPULATION_COUNT} populations; remove one with "
+                "--exclude-population"
+            )
 
-    def restricts_consent(self, variable_names: Iterable[str], allows_evidence_bundles: bool) -> bool:
-        """Return whether it withholds a variable or the evidence that the arguments permit."""
+    @property
+    def population_names(self) -> tuple[str, ...]:
+        return tuple(item.population.name for item in self.populations)
+
+    def restricts_consent(
+        self, variable_names: Iterable[str], allows_evidence_bundles: bool, population_names: Iterable[str]
+    ) -> bool:
+        """Return whether it withholds a variable, the evidence or a population that the arguments permit."""
+        if not set(population_names).issubset(self.population_names):
+            return True
         is_evidence_withheld = allows_evidence_bundles and not self.allows_evidence_bundles
         return is_evidence_withheld or not set(variable_names).issubset(self.variable_names)
 

@@ -3,8 +3,11 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from fedcausal.api.site_messages import OfferStatus, RefusalReason
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
+from fedcausal.privacy.population_charges import choose_population_index, find_exceeded_limit
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, Reservation, compose_charges
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, Price, Purpose
@@ -42,19 +45,25 @@ class Authority:
     exports: Sequence[Export]
     # Then `exports` is empty.
     has_missing_records: bool = False
+    # `list_population_exports`: one for each approved population of the export in service.
+    populations: Sequence[Export] = ()
 
     def get_cohort(self, cohort_id: str) -> tuple[Export, SealedCohort]:
         """Raise RefusalError unless the cohort is offered."""
         if (status := self.status) != "approved":
             raise RefusalError(status)
-        for export in self.exports:
+        for export in (*self.exports, *self.populations):
             for cohort in export.list_valid_cohorts():
                 if cohort.cohort_id == cohort_id:
                     return export, cohort
         raise RefusalError("unknown_cohort", f"the site does not offer cohort {cohort_id}")
 
     def list_cohort_ids(self) -> set[str]:
-        return {cohort.cohort_id for export in self.exports for cohort in export.list_valid_cohorts()}
+        exports = (*self.exports, *self.populations)
+        return {cohort.cohort_id for export in exports for cohort in export.list_valid_cohorts()}
+
+    def is_replaced(self, export: Export) -> bool:
+        return any(export is item for item in self.exports[1:])
 
     @property
     def status(self) -> OfferStatus:
@@ -94,11 +103,13 @@ def authorize_request(authority: Authority, charges: Sequence[Charge], request: 
     paid = [charge for charge in charges if charge.cohort_id == cohort_id]
     if any(charge.query_id == request.query_id for charge in paid):
         return None
-    if export is not authority.exports[0]:
+    if authority.is_replaced(export):
         raise RefusalError(
             "unknown_cohort", f"cohort {cohort_id} was replaced, and repeats only paid answers"
         )
     reservation, purpose = cohort.reservation, request.purpose
+    if reservation.selection:
+        reservation = reserve_population(authority, charges, export, cohort)
     answered_count = sum(charge.purpose == purpose for charge in paid)
     if purpose == "fit":
         price = _get_fit_price(request, answered_count)
@@ -123,6 +134,42 @@ def authorize_requests(
     for request in requests:
         combined += filter(None, [authorize_request(authority, combined, request)])
     return combined[len(charges) :]
+
+
+def reserve_population(
+    authority: Authority, charges: Sequence[Charge], export: Export, cohort: SealedCohort
+) -> Reservation:
+    """Return the reservation for a charge to a population's cohort, or raise RefusalError.
+
+    The ledger is its only record, so a restored or cloned site selects the same one.
+    """
+    source, table, reservation = authority.exports[0], authority.config.table, cohort.reservation
+    assert table and reservation.selection
+    # `_check_ledger_limits` admits only disjoint cohorts to the source's index.
+    source_key = reservation.selection.source_index, source.cohorts[export.cohorts.index(cohort)].cohort_id
+    if not any((item.snapshot_index, item.cohort_id) == source_key for item in charges):
+        raise RefusalError("site_error", f"the source of cohort {cohort.cohort_id} is not in the ledger yet")
+    for charge in charges:
+        if charge.cohort_id == cohort.cohort_id and charge.reservation:
+            return charge.reservation
+    holders = (*charges, source.reservation, *filter(None, [authority.config.size_charge]))
+    unused_index = 1 + max(item.snapshot_index for item in holders)
+    reservation = replace(
+        reservation, snapshot_index=choose_population_index(reservation, charges, unused_index)
+    )
+    active = [*(item.reservation for item in source.cohorts), reservation]
+    if detail := find_exceeded_limit(table, charges, active):
+        raise RefusalError("over_budget", detail)
+    return reservation
+
+
+def find_population_refusal(authority: Authority, charges: Sequence[Charge], export: Export) -> str:
+    """Return why the budget has no room for the population `export`, or the empty text."""
+    try:
+        reserve_population(authority, charges, export, export.cohorts[0])
+    except RefusalError as refusal:
+        return refusal.detail if refusal.reason == "over_budget" else ""
+    return ""
 
 
 def compute_remaining_fit_price(authority: Authority, charges: Sequence[Charge]) -> Price:

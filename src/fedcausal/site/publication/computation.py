@@ -6,9 +6,11 @@ from collections.abc import Mapping
 
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.ledger import LedgerChain
+from fedcausal.privacy.mechanism import compute_noise_scale
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, Query
 from fedcausal.queries.count import TooFewRecordsError
+from fedcausal.queries.registry import get_query_price
 from fedcausal.site.publication.answering import ApprovedTable, CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.authorization import Authority, RefusalError
 from fedcausal.site.publication.offer import describe_cohort
@@ -79,7 +81,7 @@ class AnswerComputer:
 
     def _create_answerer(self, authority: Authority, cohort_id: str) -> CohortAnswerer:
         export, cohort = authority.get_cohort(cohort_id)
-        if export is not authority.exports[0]:
+        if authority.is_replaced(export):
             raise RefusalError(
                 "unknown_cohort", f"cohort {cohort_id} was replaced, and its records are deleted"
             )
@@ -96,17 +98,29 @@ class AnswerComputer:
     def _compute_bodies(
         self, answerer: CohortAnswerer, query_ids: Mapping[Query, str], known: Mapping[Query, bytes]
     ) -> dict[Query, bytes]:
-        """The count takes no pass over the records. Any other query's is followed by a random delay."""
-        computed = answerer.compute_bodies([CountQuery()], known)
+        """Each pass over the records is followed by a random delay. Only a population's count takes one."""
+        started_at = time.monotonic()
+        try:
+            computed = answerer.compute_bodies([CountQuery()], known)
+        finally:
+            if answerer.dictionary.population and CountQuery() not in known:
+                deviation = compute_noise_scale(1.0, get_query_price(answerer.cohort, CountQuery()).rho)
+                self._wait_after_pass(answerer, started_at, max(answerer.table.row_count, 1), deviation)
         started_at, known = time.monotonic(), {**known, **computed}
         if bodies := answerer.compute_bodies(query_ids, known):
-            duration, count = time.monotonic() - started_at, decode_arrays(known[CountQuery()])
-            self._pass_counts[cohort_id := answerer.cohort.cohort_id] += 1
+            count = decode_arrays(known[CountQuery()])
             record_count, deviation = int(count["record_count"][0]), float(count["noise_deviation"][0])
-            self._activity.wait_as_active(
-                draw_delay(duration, record_count, deviation, self._pass_counts[cohort_id])
-            )
+            self._wait_after_pass(answerer, started_at, record_count, deviation)
         return computed | bodies
+
+    def _wait_after_pass(
+        self, answerer: CohortAnswerer, started_at: float, record_count: int, deviation: float
+    ) -> None:
+        duration, cohort_id = time.monotonic() - started_at, answerer.cohort.cohort_id
+        self._pass_counts[cohort_id] += 1
+        self._activity.wait_as_active(
+            draw_delay(duration, record_count, deviation, self._pass_counts[cohort_id])
+        )
 
     def _prune_store(self, authority: Authority) -> None:
         if (cohort_ids := authority.list_cohort_ids()) != self._retained_ids:

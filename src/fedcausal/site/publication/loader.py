@@ -6,6 +6,7 @@ import time
 
 from fedcausal.api.site_messages import Offer
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.publication.authorization import Authority
 from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.storage.directory import SiteDirectory
@@ -55,7 +56,7 @@ class AuthorityLoader:
         """Return whether the current approval withholds something that `offer` permits."""
         names = {name for cohort in offer.cohorts for name in cohort.variable_names}
         approval = self._directory.read_config().approval
-        return approval is None or approval.restricts_consent(names, offer.allows_evidence_bundles)
+        return approval is None or approval.restricts_consent(names, offer.allows_evidence_bundles, (item.name for item in offer.populations))
 
     def _read_watched_state(self) -> object:
         return self._directory.list_withdrawal_markers(), self._directory.read_config_content()
@@ -67,4 +68,5 @@ class AuthorityLoader:
             # A graph of the remaining records would differ. Their return does not change site.json.
             self._expires_at = time.monotonic() + _MISSING_COHORT_CHECK_INTERVAL
             return Authority(config, (), has_missing_records=True)
-        return Authority(config, config.list_offered_exports(self._keys))
+        populations = list_population_exports(config, self._keys)
+        return Authority(config, config.list_offered_exports(self._keys), populations=populations)

@@ -5,14 +5,14 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from fedcausal.api.bundle_signing import sign_cohort
-from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary_digest
+from fedcausal.api.site_messages import Offer, OfferedExport, OfferedPopulation, compute_dictionary_digest
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
 from fedcausal.site.lifecycle.additions import get_min_cohort_size
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
-from fedcausal.site.publication.authorization import Authority, compute_remaining_fit_price
+from fedcausal.site.publication.authorization import Authority, compute_remaining_fit_price, find_population_refusal
 from fedcausal.transport.credentials import get_public_key
 
 
@@ -43,6 +43,10 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         return offer
     export = authority.exports[0]
     current, *previous = offered_exports = list(map(_describe_export, authority.exports))
+    populations = tuple(
+        OfferedPopulation(_describe_export(item), find_population_refusal(authority, charges, item))
+        for item in authority.populations
+    )
     refresh_epoch = table.get_first_epoch(table.get_period(export.reservation.epoch) + 1)
     is_count_gated = export.noisy_record_count < get_min_cohort_size(export, 0)
     return replace(
@@ -53,7 +57,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         previous_export=previous[0] if previous else None,
         cohort_signatures={
             cohort.cohort_id: sign_cohort(keys.signing_key, config.site_name, cohort, item.definitions)
-            for item in offered_exports
+            for item in (*offered_exports, *(population.export for population in populations))
             for cohort in item.cohorts
         },
         noisy_record_count=0 if is_count_gated else export.noisy_record_count,
@@ -62,6 +66,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         is_one_off=table.options.is_one_off,
         fit_allowance=table.fit_allowance,
         fit_remaining=compute_remaining_fit_price(authority, charges),
+        populations=populations,
     )
 
 

@@ -18,8 +18,9 @@ from fedcausal.site.lifecycle.state import SiteConfig
 from fedcausal.site.storage import earlier_formats
 from fedcausal.transport.credentials import get_public_key, sign_content
 
-# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration, and 3 no epochs.
-SITE_FORMAT_VERSION = 4
+# Of site.json and of a sealed history. Versions 1 and 2 held only a configuration, 3 no epochs, and 4 no
+# populations.
+SITE_FORMAT_VERSION = 5
 # Upper estimates of compressed sizes, in bytes.
 _BASE_SIZE = 4096
 _COHORT_SIZE = 320
@@ -48,7 +49,8 @@ def decode_history(content: bytes, description: str) -> History:
     version = msgspec.json.decode(content, type=VersionedFile).format_version
     if version == 3:
         return earlier_formats.import_history(content)
-    check_format_version(description, version, SITE_FORMAT_VERSION)
+    if version != 4:
+        check_format_version(description, version, SITE_FORMAT_VERSION)
     stored = msgspec.json.decode(content, type=_HistoryFile)
     config = SiteConfig(**{name: getattr(stored, name) for name in SiteConfig.__struct_fields__})
     return History(config, stored.entries)
@@ -85,6 +87,7 @@ def _compute_padded_size(history: History) -> int:
     snapshots = filter(None, (*config.list_snapshots(), config.conflicting_snapshot))
     return (
         _BASE_SIZE
+        + sum(len(msgspec.json.encode(item)) for item in (config.approval.populations if config.approval else ()))
         + _ENTRY_SIZE * (_BASE_ADDITION_COUNT + (1 + _DAILY_ADDITION_COUNT) * public_count)
         + sum(len(msgspec.json.encode(item.dictionary)) + _COHORT_SIZE * addition_count for item in snapshots)
     )
