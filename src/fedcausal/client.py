@@ -18,6 +18,8 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import msgspec
 
 from fedcausal.api import endpoints as api
+from fedcausal.api import population_endpoints
+from fedcausal.api.population_endpoints import PopulationStatus
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import (
     EffectRequest,
@@ -103,7 +105,8 @@ class Graph(msgspec.Struct, frozen=True):
     def __repr__(self) -> str:
         adjacent_count = sum(edge.status == "adjacent" for edge in self.document.edges)
         return (
-            f"Graph {self.search_id}: {len(self.document.variables)} variables, {adjacent_count} edges, "
+            f"{self.document.format_title(f'Graph {self.search_id}')}: "
+            f"{len(self.document.variables)} variables, {adjacent_count} edges, "
             f"{len(self.document.sites)} sites, roster {self.document.roster_version}"
             + (" (possibly not the latest)" if self.possibly_not_latest else "")
         )
@@ -279,6 +282,17 @@ class Client:
 
     def delete_schedule(self, name: str) -> None:
         self._call(api.DELETE_SCHEDULE, name=name)
+
+    def define_population(self, name: str, where: str) -> PopulationStatus:
+        """`where` is a text such as "female = 1 and age >= 65". Pass `population=name` to a search."""
+        request = population_endpoints.PopulationRequest(where)
+        return self._call(population_endpoints.DEFINE_POPULATION, request, name=name)
+
+    def get_population(self, name: str) -> PopulationStatus:
+        return self._call(population_endpoints.GET_POPULATION, name=name)
+
+    def list_populations(self) -> list[PopulationStatus]:
+        return self._call(population_endpoints.LIST_POPULATIONS)
 
     def list_sites(self) -> list[api.SiteStatus]:
         return self._call(api.LIST_SITES)

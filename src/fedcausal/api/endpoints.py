@@ -120,6 +120,8 @@ class SiteCost(msgspec.Struct, frozen=True):
     # The most that the search charges any patient: the reserved price of the rounds that are not paid yet.
     planned_rho: float
     lifetime: Quota
+    # Why a search in a population would exclude the site.
+    exclusion: str = ""
 
 
 class SearchEstimate(msgspec.Struct, frozen=True):

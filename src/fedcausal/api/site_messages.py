@@ -195,7 +195,8 @@ class Offer(msgspec.Struct, frozen=True):
     answer_code_version: int = 1
     # By cohort id: `sign_cohort` of each answerable cohort. Empty from an earlier release.
     cohort_signatures: Annotated[
-        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]], Meta(max_length=(2 + MAX_APPROVED_POPULATION_COUNT) * MAX_COHORT_COUNT)
+        dict[_Identifier, Annotated[bytes, Meta(max_length=64)]],
+        Meta(max_length=(2 + MAX_APPROVED_POPULATION_COUNT) * MAX_COHORT_COUNT),
     ] = {}
     # Of `cohorts`, by the noisy counts of the schedule round. 0 if it is below their gate.
     # The quorum needs it if the site fails before it answers a new cohort's CountQuery.

@@ -23,6 +23,7 @@ JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 ChangeOfficialOption = Annotated[
     bool, typer.Option("--change-official", help="Make these the official settings. That is recorded.")
 ]
+WHERE_HELP = "Conditions on levels and declared cut points, such as 'female = 1 and age >= 65'."
 GRAPH_HELP = "A search id, latest, or a path: an output directory, graph.json or evidence.zip."
 
 
@@ -49,6 +50,7 @@ def build_settings(
         _declare_setting("fci (the default), pc (no latent confounders) or iod (every consistent PAG)."),
     ] = None,
     variables: Annotated[str | None, _declare_setting("Search only these, separated by commas.")] = None,
+    population: Annotated[str | None, _declare_setting("Search only the records of this population.")] = None,
     knowledge_file: Annotated[
         Path | None, _declare_setting("Background knowledge: Tetrad text, or a .json file.", "--knowledge")
     ] = None,
@@ -64,6 +66,7 @@ def build_settings(
 ) -> "SearchSettings":
     import msgspec
 
+    from fedcausal.protocol.population import check_population_name
     from fedcausal.protocol.settings import SearchSettings, override_settings
 
     try:
@@ -80,6 +83,7 @@ def build_settings(
         "variables": None if variables is None else split_names(variables),
         "knowledge": knowledge_file and _read_knowledge(knowledge_file),
         "site_timeout": site_timeout,
+        "population": None if population is None else check_population_name(population),
         "kind": "stored_only" if stored_only else "exploratory" if exploratory else None,
     }
     return override_settings(base, **{name: value for name, value in overrides.items() if value is not None})

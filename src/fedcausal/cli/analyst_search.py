@@ -55,7 +55,7 @@ def submit_search(
         return _print_estimate(estimate, as_json)
     print_line(" ".join(estimate.summary), stderr=True)
     status = client.submit_search(settings, search_id, name, changes_official)
-    if settings.kind != status.settings.kind:
+    if settings.kind != status.settings.kind and not settings.population:
         print_warning(
             "this search differs from the official graph, and will not replace it without --change-official"
         )
@@ -225,6 +225,8 @@ def _describe_state(status: "SearchStatus") -> str:
 
 
 def _describe_kind(status: "SearchStatus") -> str:
+    if status.settings.population:
+        return f"{status.settings.kind}, population {status.settings.population}"
     return "official, latest" if status.is_official else status.settings.kind
 
 

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedcausal.cli.analyst_effects import create_fit_reporter, parse_fit_options
-from fedcausal.cli.analyst_options import create_output_directory, with_search_settings
+from fedcausal.cli.analyst_options import WHERE_HELP, create_output_directory, with_search_settings
 from fedcausal.cli.analyst_output import print_line, print_table, print_warning
 from fedcausal.cli.analyst_progress import ProgressDisplay
 from fedcausal.protocol.errors import FedcausalError, InputError
@@ -29,6 +29,9 @@ StudyArgument = Annotated[
 ]
 OutputOption = Annotated[Path, typer.Option("--output", "-o", help="The directory for the results.")]
 ThreadsOption = Annotated[int | None, typer.Option(min=1, help="The number of cores to use; by default all.")]
+WhereOption = Annotated[
+    str | None, typer.Option(help=f"Search only this population, which --population names. {WHERE_HELP}")
+]
 
 _SEED_WARNING = "Whoever knows the seed can remove the noise, so the results are not private."
 
@@ -77,6 +80,7 @@ def run_command(
             help="After the search, fit this effect at the sites. Several fits share one allowance.",
         ),
     ] = None,
+    where: WhereOption = None,
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study with 3 replicas and one process for each site, then stop them."""
@@ -89,6 +93,7 @@ def run_command(
         cluster_directory,
         threads,
         parse_fit_options(fits or []),
+        where,
     )
     _warn_about_seed(seed)
 
@@ -115,6 +120,7 @@ def reference_command(
         ),
     ] = None,
     report: Annotated[bool, typer.Option(help="Write report.html beside graph.json.")] = True,
+    where: WhereOption = None,
     threads: ThreadsOption = None,
 ) -> None:
     """Search a study's pooled rows in one process, with the site as a stratum."""
@@ -125,13 +131,11 @@ def reference_command(
     from fedcausal.protocol.files import write_output
     from fedcausal.protocol.graph_document import encode_graph
     from fedcausal.protocol.progress import SearchProgress
-    from fedcausal.simulation.local_study import open_study
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
 
-    study = open_study(study_directory)
-    check_settings(settings, study.dictionary)
     local_graph = LocalGraph(roster_from) if roster_from else None
     base, roster = (local_graph.document, local_graph.roster) if local_graph else (None, None)
+    study, settings = _open_study(study_directory, settings, where, base)
     if base:
         # It loads the sites' ledger records, and with them the certificate library.
         from fedcausal.simulation.roster_reference import open_exports, rebuild_sites, run_roster_reference
@@ -234,6 +238,35 @@ def cluster_up_command(
                     node.start()
 
 
+def _open_study(
+    directory: Path, settings: "SearchSettings", where: str | None, base: "GraphDocument | None" = None
+) -> tuple["LocalStudy", "SearchSettings"]:
+    """Return the study, restricted to the population of `where` or of `base`, and the checked settings."""
+    import dataclasses
+
+    from msgspec import UNSET
+    from msgspec.structs import replace
+
+    from fedcausal.discovery.validation import check_settings
+    from fedcausal.protocol.population_definition import apply_population
+    from fedcausal.simulation.local_study import open_study
+
+    name, population = settings.population_name, base.population if base else UNSET
+    study = open_study(directory, where, name or (population.name if population else ""))
+    if base and population and where is None and name in ("", population.name):
+        study = dataclasses.replace(study, dictionary=apply_population(study.dictionary, population))
+    if base and study.dictionary.population != (population or None):
+        raise InputError("--where and --population differ from the population of --roster-from; omit them")
+    if name and not study.dictionary.population:
+        raise InputError(f"--population {name} needs its definition in --where")
+    settings = replace(settings, population=base.settings.population if base else UNSET)
+    # As on a cluster.
+    if settings.population and settings.kind == "official":
+        settings = replace(settings, kind="exploratory")
+    check_settings(settings, study.dictionary)
+    return study, settings
+
+
 def _run_study(
     study_directory: Path,
     output_directory: Path,
@@ -243,17 +276,15 @@ def _run_study(
     cluster_directory: Path | None = None,
     thread_count: int | None = None,
     effect_requests: Sequence["EffectRequest"] = (),
+    where: str | None = None,
 ) -> None:
-    from fedcausal.discovery.validation import check_settings
     from fedcausal.evidence.explanation.explainer import check_variables
     from fedcausal.graph.phrases import format_count
     from fedcausal.simulation.faults import FaultInjector
     from fedcausal.simulation.local_cluster import create_local_cluster
     from fedcausal.simulation.local_search import LocalSearch
-    from fedcausal.simulation.local_study import open_study
 
-    study = open_study(study_directory)
-    check_settings(settings, study.dictionary)
+    study, settings = _open_study(study_directory, settings, where)
     for request in effect_requests:
         check_variables(request.list_questions()[0].names, study.dictionary.names)
     _check_outside_sites(study_directory, output_directory, cluster_directory)

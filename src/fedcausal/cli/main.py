@@ -14,6 +14,7 @@ from fedcausal.cli import (
     analyst_effects,
     analyst_evidence,
     analyst_graph,
+    analyst_population,
     analyst_search,
     bill_of_materials,
     data,
@@ -57,6 +58,7 @@ app.command("simulate", rich_help_panel=_LOCAL_PANEL)(data.simulate_command)
 app.command("run", rich_help_panel=_LOCAL_PANEL)(local.run_command)
 app.command("reference", rich_help_panel=_LOCAL_PANEL)(local.reference_command)
 app.add_typer(analyst_search.search_app, name="search", rich_help_panel=_ANALYST_PANEL)
+app.add_typer(analyst_population.population_app, name="population", rich_help_panel=_ANALYST_PANEL)
 app.add_typer(analyst_graph.graph_app, name="graph", rich_help_panel=_ANALYST_PANEL)
 app.command("describe", rich_help_panel=_ANALYST_PANEL)(analyst_description.describe_command)
 app.command("explain", rich_help_panel=_ANALYST_PANEL)(analyst_evidence.explain_command)

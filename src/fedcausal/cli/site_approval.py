@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
-from fedcausal.cli import site_output, site_recovery
+from fedcausal.cli import site_output, site_populations, site_recovery
 from fedcausal.cli.analyst_options import split_names
 from fedcausal.cli.analyst_output import print_line, print_warning
 from fedcausal.cli.site_recovery import OPTIONAL_STEP_TIMEOUT, SiteArgument, YesOption
@@ -13,6 +13,7 @@ from fedcausal.protocol.errors import FedcausalError, InputError
 if TYPE_CHECKING:
     import msgspec
 
+    from fedcausal.api.site_messages import Study
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.lifecycle.commands import Approve
     from fedcausal.site.lifecycle.state import Approval, SiteConfig
@@ -41,6 +42,15 @@ def approve_study(
     evidence: Annotated[
         bool | None, typer.Option("--evidence/--no-evidence", help="Allow answers in evidence bundles.")
     ] = None,
+    population: Annotated[
+        list[str] | None, typer.Option(help="Populations to approve too, separated by commas.")
+    ] = None,
+    population_rho: Annotated[
+        float | None, typer.Option(help="The price of each of them. By default a fifth of their budget.")
+    ] = None,
+    exclude_population: Annotated[
+        list[str] | None, typer.Option(help="Populations to approve no longer, separated by commas.")
+    ] = None,
     yes: YesOption = False,
     planned_refreshes: Annotated[int | None, typer.Option(min=0, hidden=True)] = None,
     # It has no effect, because no search costs anything.
@@ -49,11 +59,16 @@ def approve_study(
     """Approve the study's variables and budget. An option that is left out keeps its current value."""
     from fedcausal.privacy.prices import choose_refresh_interval
     from fedcausal.site.lifecycle import enrolment
+    from fedcausal.site.lifecycle.calendar_updates import build_forecast
+    from fedcausal.site.lifecycle.commands import Approve
+    from fedcausal.site.lifecycle.transitions import apply_command
     from fedcausal.site.storage.directory import SiteDirectory
 
     directory = SiteDirectory(site_directory)
     site_recovery.catch_up_history(directory)
-    is_stated_restriction = bool(exclude or evidence is False or (variables and variables != ["all"]))
+    is_stated_restriction = bool(
+        exclude or exclude_population or evidence is False or (variables and variables != ["all"])
+    )
     # It reads whole exports, which must not delay a restriction.
     if not is_stated_restriction:
         site_recovery.catch_up_cohorts(directory)
@@ -65,7 +80,11 @@ def approve_study(
     )
     if refresh_interval is None and planned_refreshes is not None:
         refresh_interval = choose_refresh_interval(planned_refreshes)
-    dictionary = _fetch_dictionary(directory)
+    study = _fetch_study(directory)
+    dictionary = study.dictionary if study else None
+    added_names, excluded_names = (
+        split_names(",".join(item or [])) for item in (population, exclude_population)
+    )
     while True:
         config = history.config
         current = config.approval or enrolment.get_default_approval(site_directory)
@@ -76,6 +95,8 @@ def approve_study(
             refresh_interval=refresh_interval,
             export_rho=search_rho,
             min_record_count=min_record_count,
+            # A one-off export would take the whole noise floor.
+            is_one_off=False if added_names else None,
         )
         if search_rho is not None and search_rho > options.lifetime_rho:
             raise InputError(
@@ -86,10 +107,18 @@ def approve_study(
         approval = _override_fields(
             current, variable_names=names, options=options, allows_evidence_bundles=evidence
         )
+        if added_names or excluded_names or population_rho is not None:
+            forecast = build_forecast(directory, apply_command(config, Approve(approval)))
+            populations = site_populations.select_populations(
+                forecast, study, added_names, excluded_names, population_rho
+            )
+            approval = _override_fields(approval, populations=populations)
         is_restriction = may_be_undelivered or (
             config.approval is not None
             and (
-                approval.restricts_consent(current.variable_names, current.allows_evidence_bundles)
+                approval.restricts_consent(
+                    current.variable_names, current.allows_evidence_bundles, current.population_names
+                )
                 or options.min_record_count > current.options.min_record_count
             )
         )
@@ -107,11 +136,11 @@ def approve_study(
     _deliver_approval(directory, is_restriction)
 
 
-def _fetch_dictionary(directory: "SiteDirectory") -> "Dictionary | None":
-    from fedcausal.site.lifecycle.snapshots import fetch_dictionary
+def _fetch_study(directory: "SiteDirectory") -> "Study | None":
+    from fedcausal.site.lifecycle.snapshots import fetch_study
 
     try:
-        return fetch_dictionary(directory.path, OPTIONAL_STEP_TIMEOUT)
+        return fetch_study(directory.path, OPTIONAL_STEP_TIMEOUT)
     except FedcausalError as error:
         print_warning(f"this approves no later dictionary than that of the last snapshot: {error}")
         return None
@@ -139,6 +168,7 @@ def _review_approval(
     if dictionary:
         site_output.print_dictionary_changes(forecast.config, dictionary)
     site_output.print_forecast_calendar(forecast)
+    site_populations.print_populations(forecast, directory.read_keys())
     site_output.warn_about_small_export(forecast)
     is_offered = forecast.config.list_offered_exports(directory.read_keys())
     price = forecast.quote_replacement() if forecast.has_released_export() else None

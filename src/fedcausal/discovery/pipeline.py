@@ -78,11 +78,17 @@ def build_graph(
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
         outside_contributors=tuple(roster.list_outside_contributors()),
+        population=roster.dictionary.population or msgspec.UNSET,
     )
 
 
 def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
     notes = []
+    if population := roster.dictionary.population:
+        notes.append(
+            f"The graph covers only population {population.format_title()}. The selection can join two "
+            "causes of its variables by an edge, and a tail can mean a cause of the selection."
+        )
     if names := [site.name for site in sites if site.waiting.has_waiting_refresh]:
         notes.append(
             f"A newer snapshot is waiting for its period at {', '.join(map(repr, names))}, "

@@ -7,6 +7,7 @@ import msgspec
 from fedcausal.protocol.baseline import Baseline, SearchState
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.population import Population
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 
@@ -145,6 +146,11 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     outside_contributors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # From test code version 9: the members of `variables` without any test. `edges` is the PAG of the others.
     latent_variables: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # That of the roster's dictionary. Unset if the graph covers all records.
+    population: Population | msgspec.UnsetType = msgspec.UNSET
+
+    def format_title(self, subject: str) -> str:
+        return f"{subject} in population {self.population.format_title()}" if self.population else subject
 
 
 class _Versioned(msgspec.Struct):

@@ -18,6 +18,7 @@ _NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]{0,63}"
 # A variable name or a level that needs no quotes in a definition.
 BARE_WORD_PATTERN = r"""[^\s=!<>(),'"]+"""
 KEYWORDS = frozenset(["and", "or", "not", "in"])
+SMALL_POPULATION_DETAIL = "the population, or its complement, has too few records"
 
 PopulationName = Annotated[str, Meta(pattern=rf"^(?![\s\S]*\s){_NAME_PATTERN}$")]
 
@@ -68,7 +69,9 @@ class Population(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         if list(self.variable_names) != sorted(set(self.variable_names)):
-            raise ValueError("the conditions of a population must name distinct variables, in ascending order")
+            raise ValueError(
+                "the conditions of a population must name distinct variables, in ascending order"
+            )
 
     @property
     def variable_names(self) -> tuple[str, ...]:

@@ -27,7 +27,9 @@ def parse_population(name: str, definition: str, dictionary: Dictionary) -> Popu
     """Return the canonical form, which is equal for definitions that select the same values."""
     check_population_name(name)
     if len(definition) > MAX_DEFINITION_LENGTH:
-        raise InputError(f"the definition has {len(definition)} characters; the limit is {MAX_DEFINITION_LENGTH}")
+        raise InputError(
+            f"the definition has {len(definition)} characters; the limit is {MAX_DEFINITION_LENGTH}"
+        )
     tokens, conditions = _Tokens(definition), dict[str, Condition]()
     while True:
         condition = _parse_condition(tokens, dictionary)
@@ -36,7 +38,9 @@ def parse_population(name: str, definition: str, dictionary: Dictionary) -> Popu
             break
         tokens.take_symbol("and")
     if len(conditions) > MAX_CONDITION_COUNT:
-        raise InputError(f"the definition has {len(conditions)} variables; the limit is {MAX_CONDITION_COUNT}")
+        raise InputError(
+            f"the definition has {len(conditions)} variables; the limit is {MAX_CONDITION_COUNT}"
+        )
     population = Population(name, tuple(conditions[key] for key in sorted(conditions)))
     check_population(population, dictionary)
     return population

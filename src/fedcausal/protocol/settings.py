@@ -7,9 +7,10 @@ from fnmatch import fnmatchcase
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.population import PopulationName
 
 Fraction = Annotated[float, Meta(gt=0, le=1)]
 SettingsKind = Literal["official", "exploratory", "stored_only"]
@@ -67,10 +68,17 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     quorum: Quorum = Quorum()
     # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.
     site_timeout: Annotated[float, Meta(gt=0)] = 300.0
+    # Restricts the search to a defined population. Such a search is never official.
+    population: PopulationName | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         if self.site_timeout == math.inf:
             raise ValueError("site_timeout must be finite")
+
+    @property
+    def population_name(self) -> str:
+        """The empty name stands for all records."""
+        return self.population or ""
 
 
 def _convert_array(value: Any) -> object:

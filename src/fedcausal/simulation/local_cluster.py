@@ -157,6 +157,8 @@ class LocalCluster:
             thread_count = min(self._thread_count, max(1, math.ceil(share * self._thread_count)))
             arguments = ["fedcausal.site.launch", path, data_path]
             options = ["--dictionary", study.dictionary_path, "--threads", thread_count]
+            if population := study.dictionary.population:
+                options += ["--population", msgspec.json.encode(population).decode()]
             nodes[name] = Node(
                 name, path, [*arguments, *options], self.directory / "logs" / f"site-{name}.log"
             )

@@ -8,6 +8,9 @@ from fedcausal.ingest.study import list_sites
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.encoding import encode_canonical
+from fedcausal.protocol.population_definition import apply_population, parse_population
+
+_DEFAULT_POPULATION_NAME = "selected"
 
 
 @dataclass(frozen=True)
@@ -18,10 +21,15 @@ class LocalStudy:
     site_paths: dict[str, Path]
 
 
-def open_study(directory: Path) -> LocalStudy:
+def open_study(directory: Path, where: str | None = None, population_name: str = "") -> LocalStudy:
+    """With `where`, the study covers only the records of that population."""
     site_paths = list_sites(directory.resolve())
     dictionary_path = directory.resolve() / "variables.csv"
-    return LocalStudy(dictionary_path, read_dictionary(dictionary_path), site_paths)
+    dictionary = read_dictionary(dictionary_path)
+    if where is not None:
+        population = parse_population(population_name or _DEFAULT_POPULATION_NAME, where, dictionary)
+        dictionary = apply_population(dictionary, population)
+    return LocalStudy(dictionary_path, dictionary, site_paths)
 
 
 def derive_site_secret(seed: int, site_name: str) -> bytes:

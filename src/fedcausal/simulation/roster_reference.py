@@ -166,8 +166,8 @@ def _match_cohorts(
                 break
         else:
             additions.append((cohort, dictionary))
-    # The study's own file is a full export.
-    indices = [index for index in remaining if index]
+    # The study's own file is a full export. A population's cohort has its source's id in place of a digest.
+    indices = [index for index in remaining if index or any(item.population for _, item in additions)]
     for cohort, dictionary in additions:
         for group in [
             *([index] for index in indices),

@@ -7,10 +7,14 @@ import argparse
 import sys
 from pathlib import Path
 
+import msgspec
+
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.epochs import ONE_OFF_EXPORT_RHO
 from fedcausal.protocol.errors import FedcausalError
+from fedcausal.protocol.population import Population
+from fedcausal.protocol.population_definition import apply_population
 from fedcausal.site.lifecycle.enrolment import approve_study
 from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.service.startup import serve_until_signal
@@ -22,6 +26,7 @@ def main() -> None:
     parser.add_argument("site_directory", type=Path)
     parser.add_argument("data_path", type=Path)
     parser.add_argument("--dictionary", type=Path, help="variables.csv; by default the coordinator's")
+    parser.add_argument("--population", help="a Population as JSON; the export covers only its records")
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--lifetime-rho", type=float, default=BudgetOptions().lifetime_rho)
     parser.add_argument("--search-rho", type=float, default=ONE_OFF_EXPORT_RHO)
@@ -45,6 +50,10 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
 
         path = arguments.dictionary
         dictionary = read_dictionary(path) if path else fetch_dictionary(directory.path)
+        if arguments.population:
+            dictionary = apply_population(
+                dictionary, msgspec.json.decode(arguments.population, type=Population)
+            )
         take_snapshot(directory.path, open_source(arguments.data_path, dictionary), dictionary)
     config = directory.read_config()
     if (snapshot := config.newest_snapshot) and config.approval is None and not config.is_withdrawn:

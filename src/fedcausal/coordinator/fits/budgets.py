@@ -18,7 +18,7 @@ async def read_fit_budgets(store: Store, roster: Roster) -> dict[str, FitBudget]
         if offer_state is None or find_departure(store.state, site.name):
             continue
         offer = await store.read_offer(offer_state.digest)
-        offered_ids = {cohort.cohort_id for cohort in offer.cohorts}
+        offered_ids = {cohort.cohort_id for cohort in offer.cohorts_in_service}
         if find_offer_exclusion(site.name, store.state.sites[site.name], offer):
             continue
         if offered_ids.issuperset(cohort.cohort_id for cohort in site.cohorts):

@@ -78,6 +78,8 @@ def _describe_identity(state: State, name: str) -> api.IdentityStatus:
 
 
 def _check_dictionary(dictionary: Dictionary) -> None:
+    if dictionary.population:
+        raise InputError("the dictionary cannot have a population; use `fedcausal population define`")
     if not 0 < len(dictionary.variables) <= MAX_VARIABLE_COUNT:
         raise InputError(
             f"the dictionary has {len(dictionary.variables)} variables; expected 1 to {MAX_VARIABLE_COUNT}"

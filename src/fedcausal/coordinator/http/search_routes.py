@@ -50,7 +50,11 @@ def _get_status(context: Context) -> api.SearchStatus:
 async def _check_settings(context: Context, settings: SearchSettings, changes_official: bool) -> None:
     if changes_official and settings.kind != "official":
         raise InputError(f"changes_official needs kind 'official', not {settings.kind!r}")
-    dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
+    if changes_official and settings.population:
+        raise InputError(
+            f"a search in population {settings.population!r} cannot change the official settings"
+        )
+    dictionary = await context.node.store.read_search_dictionary(settings.population_name)
     await asyncio.to_thread(check_settings, settings, dictionary)
 
 
@@ -75,7 +79,9 @@ async def estimate_search(context: Context, request: api.SearchRequest) -> api.S
     differences = list_official_differences(context.state, settings)
     is_demoted = settings.kind == "official" and differences and not request.changes_official
     kind = "exploratory" if is_demoted else settings.kind
-    sites = await estimate_site_costs(context.node.store, context.node.services.ledgers, kind)
+    sites = await estimate_site_costs(
+        context.node.store, context.node.services.ledgers, kind, settings.population_name
+    )
     return api.SearchEstimate(
         kind, differences, sites, summarize_estimate(settings.kind, kind, differences, sites)
     )

@@ -34,8 +34,9 @@ async def watch_leader(context: Context, watch: messages.LeaderWatch) -> message
 @router.serve(_define_endpoint("GET", messages.STUDY_PATH, None), Consistency.QUORUM, is_routine=True)
 async def get_study(context: Context) -> messages.Study:
     dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
-    # No site uses the tiers or the annotations, and a site of an earlier release cannot decode them.
-    return messages.Study(replace(dictionary, tiers=(), annotations=()))
+    # No site uses these declarations, and a site of an earlier release cannot decode them.
+    populations = tuple(record.population for record in context.state.populations.values())
+    return messages.Study(replace(dictionary, tiers=(), annotations=(), cut_points=()), populations)
 
 
 @router.serve(
@@ -55,7 +56,9 @@ async def get_consent(context: Context) -> messages.Consent:
         return messages.Consent()
     offer = await context.node.store.read_offer(offer_state.digest)
     names = {name for cohort in offer.cohorts for name in cohort.variable_names}
-    return messages.Consent(tuple(sorted(names)), offer.allows_evidence_bundles)
+    return messages.Consent(
+        tuple(sorted(names)), offer.allows_evidence_bundles, tuple(item.name for item in offer.populations)
+    )
 
 
 @router.serve(

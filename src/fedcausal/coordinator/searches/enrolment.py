@@ -11,9 +11,9 @@ from fedcausal.coordinator.searches.steps import SiteView, Step, decide_step
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import MAX_RENEWAL_COUNT
 from fedcausal.coordinator.sites.exclusions import (
-    describe_empty_offer,
     find_departure,
     find_offer_exclusion,
+    find_population_exclusion,
     find_recovery_exclusion,
 )
 from fedcausal.protocol.dictionary import Dictionary
@@ -36,7 +36,10 @@ class Assessment:
 class Enrolment:
     """Each site moves on to its next batch as soon as it has answered, whatever the other sites do."""
 
-    def __init__(self, services: Services, collector: AnswerCollector, planner: Planner) -> None:
+    def __init__(
+        self, services: Services, collector: AnswerCollector, planner: Planner, population_name: str = ""
+    ) -> None:
+        self.population_name = population_name
         self._services, self._store = services, services.store
         self._collector, self._planner = collector, planner
         self._waiting_since: dict[str, float] = {}
@@ -73,7 +76,8 @@ class Enrolment:
         self._pending_since.clear()
 
     async def assess_sites(self, dictionary: Dictionary) -> Assessment:
-        plans_digest, names = self._store.state.plans.digest, sorted(self._store.state.sites)
+        plans_digest = self._store.state.get_plan_holder(self.population_name).plans.digest
+        names = sorted(self._store.state.sites)
         plans = await self._store.read_plans(plans_digest)
         outcomes = {name: await self._view_site(name) for name in names}
         views = {name: item for name, item in outcomes.items() if isinstance(item, SiteView)}
@@ -111,9 +115,10 @@ class Enrolment:
             since = self._waiting_since.setdefault(name, self._collector.get_time())
             return self._collector.wait_for_contact(obstacle, since)
         self._waiting_since.pop(name, None)
-        if offer.status != "approved" or not offer.exports:
-            return describe_empty_offer(name, offer)
-        cohort_ids, answer_index = offer_state.cohort_ids, self._services.answer_index
+        if exclusion := find_population_exclusion(self._store.state, name, offer, self.population_name):
+            return exclusion
+        offer, answer_index = offer.select_population(self.population_name), self._services.answer_index
+        cohort_ids = [cohort.cohort_id for export in offer.exports for cohort in export.cohorts]
         # A charge precedes its answer, so in this order every stored answer has its charge.
         stored_ids = {key: await answer_index.list_query_ids(name, key) for key in cohort_ids}
         charged_ids = await self._services.ledgers.find_round_charges(name)

@@ -3,6 +3,8 @@
 from collections.abc import Container, Sequence
 
 from fedcausal.api.endpoints import Quota, SiteCost
+from fedcausal.coordinator.searches.quorum import format_names
+from fedcausal.coordinator.sites.exclusions import find_population_exclusion
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.store import Store
 from fedcausal.privacy.round_prices import get_round_price
@@ -11,7 +13,9 @@ from fedcausal.protocol.roster import Cohort
 from fedcausal.protocol.settings import SettingsKind
 
 
-async def estimate_site_costs(store: Store, ledgers: Ledgers, kind: SettingsKind) -> tuple[SiteCost, ...]:
+async def estimate_site_costs(
+    store: Store, ledgers: Ledgers, kind: SettingsKind, population_name: str = ""
+) -> tuple[SiteCost, ...]:
     """A patient is in one cohort, so a site's cost is the largest of any cohort."""
     costs = []
     for name, site in sorted(store.state.sites.items()):
@@ -20,10 +24,14 @@ async def estimate_site_costs(store: Store, ledgers: Ledgers, kind: SettingsKind
                 await store.read_offer(site.offer.digest),
                 await ledgers.find_round_charges(name),
             )
-            asked = [item for item in offer.cohorts if not site.cohorts[item.cohort_id].has_too_few_records]
+            exclusion = find_population_exclusion(store.state, name, offer, population_name)
+            cohorts = () if exclusion else offer.select_population(population_name).cohorts
+            asked = [item for item in cohorts if not site.cohorts[item.cohort_id].has_too_few_records]
             rhos = [_sum_unpaid_rhos(item, charged_ids) for item in asked if kind != "stored_only"]
             lifetime = Quota(max(offer.lifetime_rho - site.spent_rho, 0.0), offer.lifetime_rho)
-            costs.append(SiteCost(name, max(rhos, default=0.0), lifetime))
+            costs.append(
+                SiteCost(name, max(rhos, default=0.0), lifetime, exclusion.detail if exclusion else "")
+            )
     return tuple(costs)
 
 
@@ -37,7 +45,9 @@ def summarize_estimate(
     requested_kind: SettingsKind, kind: SettingsKind, differences: Sequence[str], sites: Sequence[SiteCost]
 ) -> tuple[str, ...]:
     names = ", ".join(differences)
-    if kind != requested_kind:
+    if "population" in differences:
+        effect = "It covers a population, so it does not replace the official graph."
+    elif kind != requested_kind:
         effect = f"It differs from the official settings in {names}, so it runs as exploratory."
     elif kind != "official":
         effect = "It does not replace the official graph."
@@ -45,7 +55,16 @@ def summarize_estimate(
         effect = f"It changes the official settings in {names}, and replaces the official graph."
     else:
         effect = "It replaces the official graph."
-    return (effect, *_describe_cost(kind, sites), *_describe_budget(sites))
+    included = [site for site in sites if not site.exclusion]
+    cost = _describe_cost(kind, included) if included or not sites else []
+    return (effect, *cost, *_describe_exclusions(sites), *_describe_budget(sites))
+
+
+def _describe_exclusions(sites: Sequence[SiteCost]) -> list[str]:
+    names: dict[str, list[str]] = {}
+    for site in sites:
+        names.setdefault(site.exclusion, []).append(site.name)
+    return [f"It would exclude {format_names(items)}: {cause}." for cause, items in names.items() if cause]
 
 
 def _describe_cost(kind: SettingsKind, sites: Sequence[SiteCost]) -> list[str]:

@@ -10,6 +10,7 @@ _REMEDIES = {
     "timeout": "until `fedcausal site serve` runs there and reaches the cluster",
     "over_budget": "until the steward raises --lifetime-rho; a stored-only search needs no budget",
     "not_approved": "until the steward freezes and approves data under the current dictionary",
+    "population_not_approved": "until the steward runs `fedcausal site approve --population`",
     "no_export": "until the steward runs `fedcausal site snapshot`, or `site replace` for a waiting export",
     "withdrawn": "until the steward runs `fedcausal site approve`; a new search does not count the site",
     "revoked": "until the site enrols with a new token; a new search does not count the site",

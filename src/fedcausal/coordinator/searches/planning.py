@@ -44,10 +44,10 @@ class Planner:
         rounds = {item.query_id: item for plan in plans for item in plan.iterate_rounds()}
         return {key: _ENCODED_SUMMARIES.get(key) or await self._read_query(rounds[key]) for key in query_ids}
 
-    async def derive_round(self, sources: Roster, expected_digest: str) -> None:
+    async def derive_round(self, sources: Roster, expected_digest: str, population_name: str) -> None:
         """Commit the next round of `sources.plan`, unless another search has changed the plans."""
         async with self._lock:
-            if self._store.state.plans.digest != expected_digest:
+            if self._store.state.get_plan_holder(population_name).plans.digest != expected_digest:
                 return
             task = messages.DeriveRound(sources)
             content = await self._services.compute_pool.run_task(task, self._services.handle_read_call)
@@ -64,7 +64,7 @@ class Planner:
                 await check_consent(self._store, sources)
                 rounds = [item for kept in plans for item in kept.iterate_rounds()]
                 state = PlanState(compute_digest(document), describe_plan_inputs(self._store.state, rounds))
-                command = CommitPlans(state, expected_digest, names)
+                command = CommitPlans(state, expected_digest, names, population_name)
                 await self._writer.commit_segments(command, [document, content])
 
     async def _list_charged_ids(self) -> set[str]:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
@@ -46,8 +47,10 @@ class Preparation:
     ) -> None:
         self._store, self._writer, self._search_id = services.store, writer, search_id
         self._collector, self._planner, self._tracker = collector, planner, tracker
-        self.enrolment = Enrolment(services, collector, planner)
-        self._quorum = QuorumCheck(self._store, SiteHistory(self._store, services.answer_index), search_id)
+        self._population_name = self._status.settings.population_name
+        self.enrolment = Enrolment(services, collector, planner, self._population_name)
+        history = SiteHistory(self._store, services.answer_index, self._population_name)
+        self._quorum = QuorumCheck(self._store, history, search_id)
         # By the newest dictionary's digest and the official graph's roster version.
         self._dictionaries: dict[tuple[str, str | None], list[Dictionary]] = {}
 
@@ -82,7 +85,9 @@ class Preparation:
                     if is_paused:
                         await self._writer.commit(ResumeSearch(self._search_id))
                     self._tracker.update_progress(phase="planning")
-                    await self._planner.derive_round(assessment.roster, assessment.plans_digest)
+                    await self._planner.derive_round(
+                        assessment.roster, assessment.plans_digest, self._population_name
+                    )
                     continue
             await wait_for_next_check(check_started_at)
 
@@ -112,8 +117,9 @@ class Preparation:
         return failure and f"a new query plan needs the official quorum, but {failure}"
 
     def _get_official_settings(self) -> SearchSettings:
+        """A population has no official graph, and only some sites may have approved it."""
         official = get_official_settings(self._store.state)
-        return official.settings if official else self._status.settings
+        return official.settings if official and not self._population_name else self._status.settings
 
     async def _list_dictionaries(self) -> list[Dictionary]:
         """Return the newest dictionary, and then the one in service if the search can use that instead."""
@@ -126,7 +132,11 @@ class Preparation:
             newest = await self._store.read_dictionary(digest)
             in_service = (await self._store.read_roster(version)).dictionary if version else newest
             is_usable = await asyncio.to_thread(_can_replace, in_service, newest, self._status.settings)
-            self._dictionaries = {key: [newest, in_service] if is_usable else [newest]}
+            dictionaries = [self._store.restrict_dictionary(newest, self._population_name)]
+            if is_usable:
+                with suppress(InputError):
+                    dictionaries.append(self._store.restrict_dictionary(in_service, self._population_name))
+            self._dictionaries = {key: dictionaries}
         return self._dictionaries[key]
 
     def _list_unavailable_sites(self, assessment: Assessment) -> list[ExcludedSite]:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from fedcausal.api.site_messages import Offer
 from fedcausal.coordinator.searches.quorum import (
     SiteShare,
     count_required_sites,
@@ -45,8 +46,10 @@ class QuorumCheck:
             for name, offer in offers.items()
             if (share := await self._measure_share(name, offer, current_sites.get(name)))
         }
+        constant_names = dictionary.population.constant_names if dictionary.population else ()
+        variable_names = set(dictionary.names).difference(constant_names)
         submitted = {
-            name: SiteShare(share.record_count, share.variable_names.intersection(dictionary.names))
+            name: SiteShare(share.record_count, share.variable_names & variable_names)
             for name, share in (shares or await self._read_official_shares()).items()
         }
         for name in submitted.keys() - remaining.keys():
@@ -81,13 +84,13 @@ class QuorumCheck:
     async def _read_official_shares(self) -> dict[str, SiteShare]:
         """These stand in for an empty roster as submitted, of which any one site would be a quorum."""
         official = next(self._store.state.iterate_official_searches(), None)
-        version = official.status.roster_version if official else None
+        version = official.status.roster_version if official and not self._history.population_name else None
         sites = (await self._store.read_roster(version)).sites if version else ()
         return {site.name: SiteShare(site.noisy_record_count, site.variable_names) for site in sites}
 
     async def _find_replaced_names(self, site: RosterSite, offer_state: OfferState | None) -> set[str]:
         """Return the variables that answers show for the submitted cohorts that `site` no longer has."""
-        offered = (await self._store.read_offer(offer_state.digest)).cohorts if offer_state else ()
+        offered = (await self._read_offer(offer_state)).cohorts if offer_state else ()
         current_ids = {cohort.cohort_id for cohort in site.cohorts}
         return {
             name
@@ -95,6 +98,9 @@ class QuorumCheck:
             if cohort.cohort_id not in current_ids
             for name in await self._history.read_measured_names(site.name, cohort) or ()
         }
+
+    async def _read_offer(self, offer_state: OfferState) -> Offer:
+        return await self._store.read_offer(offer_state.digest, self._history.population_name)
 
     def _get_unconfirmed_offer(self, name: str) -> OfferState | None:
         """After a restore, the backup's offer stands in until the site sends one."""
@@ -108,7 +114,7 @@ class QuorumCheck:
         Until it has answered for every offered cohort, the answers of its last roster count too: a column
         stays usable or unusable until an answer shows otherwise.
         """
-        offer = await self._store.read_offer(offer_state.digest) if offer_state else None
+        offer = await self._read_offer(offer_state) if offer_state else None
         cohorts = self._list_usable_cohorts(name, offer.cohorts) if offer else []
         answered = [await self._history.read_measured_names(name, cohort) for cohort in cohorts]
         if (None in answered or not any(answered)) and (
@@ -134,7 +140,7 @@ class QuorumCheck:
             last_names = last.variable_names if last else frozenset()
             count = current.noisy_record_count if current else await self._estimate_record_count(name)
             return SiteShare(count, last_names)
-        offer = await self._store.read_offer(offer_state.digest)
+        offer = await self._read_offer(offer_state)
         previous_ids = (
             [item.cohort_id for item in offer.previous_export.cohorts] if offer.previous_export else []
         )
@@ -142,7 +148,7 @@ class QuorumCheck:
             # The previous export serves while the new one waits for a plan or for its dictionary.
             return SiteShare(current.noisy_record_count, current.variable_names)
         cohorts = self._list_usable_cohorts(name, offer.cohorts)
-        if offer_state.cohort_ids and not cohorts:
+        if offer.cohorts and not cohorts:
             return None
         counts = [states[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts]
         record_count = sum(counts)
@@ -160,6 +166,8 @@ class QuorumCheck:
         """For a site with a cohort that has no count yet, as after a refresh or an addition."""
         if last := await self._history.find_last_roster_site(name, max_cohort_number):
             return last.noisy_record_count
+        if self._history.population_name:
+            return None
         states = self._store.state.sites[name].cohorts.values()
         counts = (state.noisy_record_count or 0 for state in states if state.number <= max_cohort_number)
         return max(counts, default=0) or None

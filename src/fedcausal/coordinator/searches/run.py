@@ -168,7 +168,8 @@ class SearchRun:
 
     async def _handle_crash(self, error: WorkerCrashedError) -> None:
         state = self._store.state
-        position = state.plans.digest, sum(len(roster.test_segments) for roster in state.rosters.values())
+        plans = state.get_plan_holder(self._status.settings.population_name).plans
+        position = plans.digest, sum(len(roster.test_segments) for roster in state.rosters.values())
         if position != self._position_at_crash:
             self._crash_counts.clear()
         self._position_at_crash = position

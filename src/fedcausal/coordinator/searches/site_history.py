@@ -19,7 +19,8 @@ _MOMENT_QUERY_ID = compute_query_id(MomentQuery())
 class SiteHistory:
     """A paused search asks twice a second, so each stored document is read once."""
 
-    def __init__(self, store: Store, answer_index: AnswerIndex) -> None:
+    def __init__(self, store: Store, answer_index: AnswerIndex, population_name: str = "") -> None:
+        self.population_name = population_name
         self._store, self._answer_index = store, answer_index
         # By roster version and site.
         self._roster_sites: dict[tuple[str, str], RosterSite] = {}
@@ -35,6 +36,7 @@ class SiteHistory:
         versions = [item.roster_version for item in statuses if item.roster_version and name in item.sites]
         # A roster outlasts the archiving of its searches.
         versions += [key for key, roster in reversed(state.rosters.items()) if name in roster.cohort_ranges]
+        versions = [key for key in versions if state.rosters[key].population_name == self.population_name]
         version = next(
             (key for key in versions if state.rosters[key].cohort_ranges[name][1] <= max_cohort_number), None
         )

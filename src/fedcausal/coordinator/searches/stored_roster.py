@@ -15,7 +15,7 @@ from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster, R
 async def assess_stored_sites(
     store: Store, enrolment: Enrolment, dictionaries: list[Dictionary]
 ) -> Assessment:
-    stored, dictionary = await _read_newest_roster(store, dictionaries)
+    stored, dictionary = await _read_newest_roster(store, dictionaries, enrolment.population_name)
     assert stored.plan is not None
     sites = {site.name: site for site in stored.sites}
     outcomes = {
@@ -40,9 +40,15 @@ def is_equivalent(first: Dictionary, second: Dictionary) -> bool:
     )
 
 
-async def _read_newest_roster(store: Store, dictionaries: list[Dictionary]) -> tuple[Roster, Dictionary]:
+async def _read_newest_roster(
+    store: Store, dictionaries: list[Dictionary], population_name: str
+) -> tuple[Roster, Dictionary]:
     """Also return the first of `dictionaries` that is equivalent to the roster's."""
-    published = (search for search in reversed(store.state.searches.values()) if search.publication)
+    published = (
+        search
+        for search in reversed(store.state.searches.values())
+        if search.publication and search.status.settings.population_name == population_name
+    )
     for search in (next(store.state.iterate_official_searches(), None), next(published, None)):
         if search and search.status.roster_version:
             roster = await store.read_roster(search.status.roster_version)
@@ -51,7 +57,11 @@ async def _read_newest_roster(store: Store, dictionaries: list[Dictionary]) -> t
                     return roster, dictionary
     raise InputError(
         "a stored-only search uses the answers of the last graph, and there is none of this release and "
-        "dictionary; run an official search first"
+        + (
+            "population; run a search in it first"
+            if population_name
+            else "dictionary; run an official search first"
+        )
     )
 
 
@@ -71,7 +81,7 @@ async def _assess_site(
         or enrolment.find_bar(name, cohort_ids)
     ):
         return exclusion
-    for export in offer.exports:
+    for export in offer.select_population(enrolment.population_name).exports:
         usable_ids = [
             cohort.cohort_id
             for cohort in export.cohorts

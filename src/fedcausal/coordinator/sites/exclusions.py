@@ -1,10 +1,16 @@
 """Why a site's stored offer cannot be used. Graphs and the status of sites give the same reasons."""
 
-from fedcausal.api.site_messages import RECOVERY_DETAILS, Offer, describe_version_mismatch
+from fedcausal.api.site_messages import (
+    MAX_REFUSAL_DETAIL_LENGTH,
+    RECOVERY_DETAILS,
+    Offer,
+    describe_version_mismatch,
+)
 from fedcausal.coordinator.state.records import SiteState, State
 from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.extraction import find_study_mismatch
+from fedcausal.protocol.population import SMALL_POPULATION_DETAIL
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, Roster, RosterSite
 
 
@@ -59,6 +65,28 @@ def describe_empty_offer(name: str, offer: Offer) -> ExcludedSite:
             name, "no_export", "the steward has approved the study, but no export is in service"
         )
     return ExcludedSite(name, "not_approved", "the steward has not approved the study")
+
+
+def find_population_exclusion(
+    state: State, name: str, offer: Offer, population_name: str
+) -> ExcludedSite | None:
+    """Return why the site answers no query about the population. The empty name stands for all records."""
+    if offer.status != "approved" or not offer.exports:
+        return describe_empty_offer(name, offer)
+    if not population_name:
+        return None
+    site, population = state.sites[name], state.get_population(population_name).population
+    offered = next((item for item in offer.populations if item.name == population.name), None)
+    if offered is None or offered.export.definitions.population != population:
+        detail = (
+            f"the steward has not approved population {population.name!r}, or the site lacks its variables"
+        )
+        return ExcludedSite(name, "population_not_approved", detail)
+    if offered.exceeded_limit:
+        return ExcludedSite(name, "over_budget", offered.exceeded_limit[:MAX_REFUSAL_DETAIL_LENGTH])
+    if all(site.cohorts[cohort.cohort_id].has_too_few_records for cohort in offered.export.cohorts):
+        return ExcludedSite(name, "too_few_records", SMALL_POPULATION_DETAIL)
+    return None
 
 
 def find_recovery_exclusion(name: str, offer: Offer) -> ExcludedSite | None:

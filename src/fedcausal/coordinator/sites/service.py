@@ -280,12 +280,16 @@ class SiteService:
 
 
 def _is_restricted(offer: Offer, stored: Offer) -> bool:
-    """Return whether `offer` withholds evidence or a variable that `stored` allows."""
+    """Return whether `offer` withholds evidence, a variable or a population that `stored` allows."""
     names, stored_names = (
         {name for cohort in item.cohorts for name in cohort.variable_names} for item in (offer, stored)
     )
+    populations, stored_populations = (
+        {item.name for item in source.populations} for source in (offer, stored)
+    )
     return bool(offer.cohorts) and (
-        stored.allows_evidence_bundles > offer.allows_evidence_bundles or not names >= stored_names
+        stored.allows_evidence_bundles > offer.allows_evidence_bundles
+        or not (names >= stored_names and populations >= stored_populations)
     )
 
 
@@ -297,6 +301,7 @@ def _remove_approval(request: OrderedOffer) -> OrderedOffer:
         cohorts=(),
         definitions=Dictionary(()),
         previous_export=None,
+        populations=(),
         dictionary_digests=(),
         cohort_signatures={},
         noisy_record_count=0,
@@ -306,7 +311,7 @@ def _remove_approval(request: OrderedOffer) -> OrderedOffer:
 def _check_offer(offer: Offer) -> None:
     if offer.status != "approved" and offer.answerable_ids:
         raise InputError(f"an offer with status {offer.status!r} cannot have cohorts")
-    cohorts = offer.cohorts + (offer.previous_export.cohorts if offer.previous_export else ())
+    cohorts = offer.answerable_cohorts
     if len({cohort.cohort_id for cohort in cohorts}) != len(cohorts):
         raise InputError("the offer repeats a cohort id")
     for cohort in cohorts:
@@ -317,7 +322,7 @@ def _check_offer(offer: Offer) -> None:
         price, min_record_count = cohort.noise_plan.price, cohort.noise_plan.min_record_count
         if not all(0 < value < 1e9 for value in (price.rho, price.floor_share, min_record_count)):
             raise InputError(f"cohort {cohort.cohort_id!r} has an invalid noise plan: {cohort.noise_plan}")
-    for export in offer.exports:
+    for export in (*offer.exports, *(item.export for item in offer.populations)):
         names = {name for cohort in export.cohorts for name in cohort.variable_names}
         if unknown := names - {variable.name for variable in export.variables}:
             raise InputError(f"variable {min(unknown)[:100]!r} is not among the variables of its export")

@@ -24,8 +24,9 @@ def get_official_settings(state: State) -> OfficialSettings | None:
 
 
 def list_official_differences(state: State, settings: SearchSettings) -> tuple[str, ...]:
-    official = get_official_settings(state)
-    return _list_differences(official.settings, settings) if official else ()
+    if official := get_official_settings(state):
+        return _list_differences(official.settings, settings)
+    return ("population",) if settings.population else ()
 
 
 def find_first_official_thresholds(state: State) -> Thresholds | None:

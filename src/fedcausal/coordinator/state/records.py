@@ -12,6 +12,7 @@ from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
+from fedcausal.protocol.population import Population
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
@@ -161,6 +162,14 @@ class PlanState(msgspec.Struct, frozen=True):
     inputs: PlanInputs = PlanInputs()
 
 
+class PopulationRecord(msgspec.Struct):
+    population: Population
+    defined_by: str
+    defined_at: float
+    # Its cohorts answer plans of their own.
+    plans: PlanState = PlanState()
+
+
 class RosterState(msgspec.Struct):
     digest: str
     used_at: float
@@ -173,6 +182,8 @@ class RosterState(msgspec.Struct):
     cohort_ranges: dict[str, tuple[int, int]] = {}
     # Since format 8.
     plan_inputs: PlanInputs = PlanInputs()
+    # Of its searches.
+    population_name: str = ""
 
     def list_evidence_sites(self) -> tuple[str, ...]:
         """Return its sites and its plans' contributors."""
@@ -354,6 +365,8 @@ class State(msgspec.Struct):
     sessions: dict[str, Session] = {}
     # Since format 9.
     webhook: WebhookState | None = None
+    # Since format 9. By name.
+    populations: dict[str, PopulationRecord] = {}
     format_version: int = STATE_FORMAT_VERSION
 
     @property
@@ -379,6 +392,18 @@ class State(msgspec.Struct):
         if name not in self.sites:
             raise NotFoundError(f"site {name!r} does not exist")
         return self.sites[name]
+
+    def get_population(self, name: str) -> PopulationRecord:
+        if name not in self.populations:
+            raise NotFoundError(f"population {name!r} does not exist; `fedcausal population list` shows all")
+        return self.populations[name]
+
+    def get_plan_holder(self, population_name: str) -> "State | PopulationRecord":
+        """Return the record that has the population's `plans`. The empty name stands for all records."""
+        return self.get_population(population_name) if population_name else self
+
+    def list_plan_states(self) -> list[PlanState]:
+        return [self.plans, *(record.plans for record in self.populations.values())]
 
     def is_revoked(self, name: str) -> bool:
         return self.identities[name].token_hash is None
@@ -428,9 +453,9 @@ class State(msgspec.Struct):
         )
 
     def collect_live_segments(self) -> set[str]:
-        digests = {self.dictionary_digest, *self.plans.inputs.content_digests}
-        if self.plans.digest:
-            digests.add(self.plans.digest)
+        digests = {self.dictionary_digest}
+        for plans in self.list_plan_states():
+            digests.update(filter(None, [plans.digest]), plans.inputs.content_digests)
         for site in self.sites.values():
             if site.offer:
                 digests.add(site.offer.digest)

@@ -23,6 +23,7 @@ from fedcausal.coordinator.storage.segment_packs import unpack_document
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.population_definition import apply_population
 from fedcausal.protocol.roster import Plan, Roster
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES, ReplicatedLog, StateMachine
 
@@ -55,7 +56,7 @@ class ChangeSignal:
 
 
 def _count_names(offer: Offer) -> int:
-    return 1 + sum(len(cohort.variable_names) for cohort in offer.cohorts)
+    return 1 + sum(len(cohort.variable_names) for cohort in offer.answerable_cohorts)
 
 
 class Store:
@@ -67,7 +68,7 @@ class Store:
         self._dictionaries: AsyncCache[str, Dictionary] = AsyncCache(capacity=4)
         self._approval_digests: AsyncCache[str, str] = AsyncCache(capacity=4)
         self._rosters: AsyncCache[str, Roster] = AsyncCache(capacity=4)
-        self._plans: AsyncCache[str, tuple[Plan, ...]] = AsyncCache(capacity=2)
+        self._plans: AsyncCache[str, tuple[Plan, ...]] = AsyncCache(capacity=16)
         self._graphs: AsyncCache[tuple[str, bool], bytes] = AsyncCache(capacity=128 << 20, get_size=len)
 
     @property
@@ -80,14 +81,25 @@ class Store:
         members = self.log.get_status().members
         return {name: url for name, url in sorted(self.state.replica_urls.items()) if name in members}
 
-    async def read_offer(self, digest: str) -> Offer:
+    async def read_offer(self, digest: str, population_name: str = "") -> Offer:
         async def load_offer() -> Offer:
             return msgspec.json.decode(await self._read_unpacked(digest), type=Offer)
 
-        return await self._offers.get_value(digest, load_offer)
+        return (await self._offers.get_value(digest, load_offer)).select_population(population_name)
 
     async def read_dictionary(self, digest: str) -> Dictionary:
         return await self._dictionaries.get_value(digest, lambda: self._read_document(digest, Dictionary))
+
+    async def read_search_dictionary(self, population_name: str) -> Dictionary:
+        """Return the newest dictionary, restricted to the population. Raise InputError if that does not fit."""
+        return self.restrict_dictionary(
+            await self.read_dictionary(self.state.dictionary_digest), population_name
+        )
+
+    def restrict_dictionary(self, dictionary: Dictionary, population_name: str) -> Dictionary:
+        if not population_name:
+            return dictionary
+        return apply_population(dictionary, self.state.get_population(population_name).population)
 
     async def has_approved(self, offer: Offer, dictionary_digest: str) -> bool:
         """Return whether the offer is for the variables of the dictionary segment `dictionary_digest`."""

@@ -78,7 +78,9 @@ def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadl
             if (
                 has_new_offer
                 and approval
-                and not approval.restricts_consent(consent.variable_names, consent.allows_evidence_bundles, consent.population_names)
+                and not approval.restricts_consent(
+                    consent.variable_names, consent.allows_evidence_bundles, consent.population_names
+                )
             ):
                 return True
             if time.monotonic() >= deadline:

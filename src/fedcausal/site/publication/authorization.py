@@ -109,7 +109,8 @@ def authorize_request(authority: Authority, charges: Sequence[Charge], request: 
         )
     reservation, purpose = cohort.reservation, request.purpose
     if reservation.selection:
-        reservation = reserve_population(authority, charges, export, cohort)
+        _check_source_is_charged(authority, charges, export, cohort)
+        reservation = _reserve_population(authority, charges, cohort)
     answered_count = sum(charge.purpose == purpose for charge in paid)
     if purpose == "fit":
         price = _get_fit_price(request, answered_count)
@@ -136,19 +137,23 @@ def authorize_requests(
     return combined[len(charges) :]
 
 
-def reserve_population(
+def _check_source_is_charged(
     authority: Authority, charges: Sequence[Charge], export: Export, cohort: SealedCohort
-) -> Reservation:
+) -> None:
+    """A population's cohorts are disjoint only if their sources are, which the source's index shows."""
+    source = authority.exports[0].cohorts[export.cohorts.index(cohort)]
+    source_key = source.reservation.snapshot_index, source.cohort_id
+    if not any((item.snapshot_index, item.cohort_id) == source_key for item in charges):
+        raise RefusalError("site_error", f"the source of cohort {cohort.cohort_id} is not in the ledger yet")
+
+
+def _reserve_population(authority: Authority, charges: Sequence[Charge], cohort: SealedCohort) -> Reservation:
     """Return the reservation for a charge to a population's cohort, or raise RefusalError.
 
     The ledger is its only record, so a restored or cloned site selects the same one.
     """
     source, table, reservation = authority.exports[0], authority.config.table, cohort.reservation
-    assert table and reservation.selection
-    # `_check_ledger_limits` admits only disjoint cohorts to the source's index.
-    source_key = reservation.selection.source_index, source.cohorts[export.cohorts.index(cohort)].cohort_id
-    if not any((item.snapshot_index, item.cohort_id) == source_key for item in charges):
-        raise RefusalError("site_error", f"the source of cohort {cohort.cohort_id} is not in the ledger yet")
+    assert table, "an export enters service only under a price table"
     for charge in charges:
         if charge.cohort_id == cohort.cohort_id and charge.reservation:
             return charge.reservation
@@ -157,7 +162,7 @@ def reserve_population(
     reservation = replace(
         reservation, snapshot_index=choose_population_index(reservation, charges, unused_index)
     )
-    active = [*(item.reservation for item in source.cohorts), reservation]
+    active = [source.reservation, *(item.reservation for item in source.cohorts), reservation]
     if detail := find_exceeded_limit(table, charges, active):
         raise RefusalError("over_budget", detail)
     return reservation
@@ -166,9 +171,9 @@ def reserve_population(
 def find_population_refusal(authority: Authority, charges: Sequence[Charge], export: Export) -> str:
     """Return why the budget has no room for the population `export`, or the empty text."""
     try:
-        reserve_population(authority, charges, export, export.cohorts[0])
+        _reserve_population(authority, charges, export.cohorts[0])
     except RefusalError as refusal:
-        return refusal.detail if refusal.reason == "over_budget" else ""
+        return refusal.detail
     return ""
 
 

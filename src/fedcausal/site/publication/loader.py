@@ -56,7 +56,9 @@ class AuthorityLoader:
         """Return whether the current approval withholds something that `offer` permits."""
         names = {name for cohort in offer.cohorts for name in cohort.variable_names}
         approval = self._directory.read_config().approval
-        return approval is None or approval.restricts_consent(names, offer.allows_evidence_bundles, (item.name for item in offer.populations))
+        return approval is None or approval.restricts_consent(
+            names, offer.allows_evidence_bundles, (item.name for item in offer.populations)
+        )
 
     def _read_watched_state(self) -> object:
         return self._directory.list_withdrawal_markers(), self._directory.read_config_content()

@@ -12,7 +12,11 @@ from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
 from fedcausal.site.lifecycle.additions import get_min_cohort_size
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
-from fedcausal.site.publication.authorization import Authority, compute_remaining_fit_price, find_population_refusal
+from fedcausal.site.publication.authorization import (
+    Authority,
+    compute_remaining_fit_price,
+    find_population_refusal,
+)
 from fedcausal.transport.credentials import get_public_key
 
 

@@ -87,7 +87,10 @@ def _compute_padded_size(history: History) -> int:
     snapshots = filter(None, (*config.list_snapshots(), config.conflicting_snapshot))
     return (
         _BASE_SIZE
-        + sum(len(msgspec.json.encode(item)) for item in (config.approval.populations if config.approval else ()))
+        + sum(
+            len(msgspec.json.encode(item))
+            for item in (config.approval.populations if config.approval else ())
+        )
         + _ENTRY_SIZE * (_BASE_ADDITION_COUNT + (1 + _DAILY_ADDITION_COUNT) * public_count)
         + sum(len(msgspec.json.encode(item.dictionary)) + _COHORT_SIZE * addition_count for item in snapshots)
     )

@@ -210,7 +210,7 @@ class ExpireUnusedData(Command, frozen=True):
             version: roster for version, roster in state.rosters.items() if roster.used_at >= cutoff
         }
         numbers: dict[str, set[int]] = defaultdict(set)
-        all_ranges = [state.plans.inputs.cohort_ranges]
+        all_ranges = [plans.inputs.cohort_ranges for plans in state.list_plan_states()]
         for roster in state.rosters.values():
             all_ranges += roster.cohort_ranges, roster.plan_inputs.cohort_ranges
         for ranges in all_ranges:

@@ -14,10 +14,12 @@ class CommitPlans(Command, frozen=True):
     expected_digest: str
     # The sites whose answers the new round was derived from.
     source_names: tuple[str, ...]
+    population_name: str = ""
 
     def apply(self, state: State) -> None:
-        if state.plans.digest != self.expected_digest:
+        holder = state.get_plan_holder(self.population_name)
+        if holder.plans.digest != self.expected_digest:
             raise ConflictError(f"the committed plans are no longer {self.expected_digest!r}")
         if departed := sorted(filter(state.has_left, self.source_names)):
             raise ConflictError(f"sites {departed} left before the plan was committed")
-        state.plans = self.plans
+        holder.plans = self.plans

@@ -135,6 +135,7 @@ class CommitRoster(Command, frozen=True):
         roster = RosterState(
             self.digest, state.retention_clock, cohort_ranges=self.cohort_ranges, plan_inputs=self.plan_inputs
         )
+        roster.population_name = search.status.settings.population_name
         state.rosters.setdefault(self.roster_version, roster).used_at = state.retention_clock
         versions, search.waiting = search.status.roster_versions, self.waiting
         search.status = replace(
