@@ -245,9 +245,9 @@ class Offer(msgspec.Struct, frozen=True):
         return tuple(cohort.cohort_id for cohort in self.answerable_cohorts)
 
     def select_population(self, name: str) -> "Offer":
-        """Return the offer as if the population were the site's only export. The empty name selects all records.
+        """Return the offer as if the population were the site's only export.
 
-        It has no cohorts if the site does not offer the population.
+        The empty name selects all records. A population that is not offered has no cohorts.
         """
         if not name:
             return self

@@ -24,6 +24,8 @@ _TEST_LEGEND = (
 def print_explanation(explanation: Explanation) -> None:
     status = f" ({explanation.status})" if explanation.marks_symbol else ""
     print_line(explanation.headline + status, style="bold")
+    if explanation.population:
+        print_line(f"Population {explanation.population}")
     for notice in explanation.notices:
         print_line(notice, style="yellow")
     for paragraph in filter(None, (*explanation.paragraphs, explanation.support_sentence)):

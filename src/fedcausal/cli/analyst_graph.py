@@ -58,7 +58,7 @@ def show_graph(
     if as_json:
         return print_json(document)
     adjacent_count = sum(edge.status == "adjacent" for edge in document.edges)
-    print_line(source.title, style="bold")
+    print_line(document.format_title(source.title), style="bold")
     print_line(
         f"Roster {document.roster_version}: {format_count(len(document.sites), 'site')}, "
         f"{len(document.variables)} variables"

@@ -34,6 +34,8 @@ def check_settings(settings: SearchSettings, dictionary: Dictionary) -> None:
     variable_count = len(select_variables(settings, dictionary.names))
     if variable_count < 2:
         raise InputError(f"a search needs at least 2 different variables, not {variable_count}")
+    if settings.algorithm == "iod" and dictionary.population:
+        raise InputError("algorithm 'iod' assumes no selection, so it cannot search a population; use 'fci'")
     if settings.algorithm == "iod" and variable_count > MAX_IOD_VARIABLE_COUNT:
         raise InputError(
             f"algorithm 'iod' takes at most {MAX_IOD_VARIABLE_COUNT} variables, not {variable_count}: "

@@ -8,6 +8,7 @@ from typing import Literal
 
 import msgspec
 
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.effects.adjustment_criterion import AdjustmentProblem, PossibleGraph, iterate_members
 from fedcausal.effects.results import Effect
 from fedcausal.graph.pairs import format_marks, isolate_name
@@ -62,6 +63,7 @@ class AdjustmentFinder:
             s.name: sum(1 << indices[n] for n in s.variable_names if n in indices) for s in sites
         }
         self._record_counts = {site.name: site.noisy_record_count for site in sites}
+        self._document, self._dictionary = graph, roster.dictionary if roster else None
 
     def find_adjustment(
         self, exposure: str, outcome: str, preferred_sets: Iterable[frozenset[str]] = ()
@@ -86,6 +88,8 @@ class AdjustmentFinder:
 
         if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
             reason = f"No test has {join_names(hidden_names)} together with another variable."
+            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        if reason := self._describe_population(exposure):
             return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
         if edge := problem.find_undirected_edge():
             reason = f"The edge {self._format_path(list(edge))} shows selection bias."
@@ -143,7 +147,7 @@ class AdjustmentFinder:
                 "the search's knowledge"
             )
         preceding = graph.find_nondescendants(x)
-        if preceding >> y & 1:
+        if preceding >> y & 1 or self._describe_population(exposure):
             return self.find_adjustment(exposure, outcome)
         given = self._list_usable_sets(preceding & (graph.neighbors[x] | graph.neighbors[y]), exposure)[0]
         names, sites = self._list_names(given), self._list_sites(given | pair)
@@ -209,6 +213,21 @@ class AdjustmentFinder:
         if path := problem.find_open_path(problem.candidates):
             return f"No permitted set is sure to block the non-causal path {self._format_path(path)}."
         return ""
+
+    def _describe_population(self, exposure: str) -> str:
+        """Return why selecting the population may condition on an effect of `exposure`."""
+        population, dictionary = self._document.population, self._dictionary
+        names = [name for name in (population.variable_names if population else ()) if name != exposure]
+        if names and dictionary:
+            knowledge = IndexedKnowledge(self._document.settings.knowledge, dictionary)
+            may_cause = (knowledge.may_precede & ~knowledge.is_forbidden)[dictionary.get_index(exposure)]
+            names = [name for name in names if may_cause[dictionary.get_index(name)]]
+        if not names:
+            return ""
+        return (
+            f"The population is defined by {join_names(names)}, and no tier or forbidden edge rules out that "
+            f"{isolate_name(exposure)} affects the selection."
+        )
 
     def _describe_selection(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
         """Return why no set is valid once the estimate conditions on the selectors of its variables."""

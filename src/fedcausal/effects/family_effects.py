@@ -102,7 +102,7 @@ class FamilyEstimator:
         ]
         if others or not locations:
             return []
-        exposure, restriction = build_exposure(scope), wording.describe_restrictions(scope.subgroups)
+        exposure, restriction = build_exposure(scope), scope.describe_restrictions()
         contrasts = (
             Contrast(f"{response.title} {label}{restriction}", label, exposure.size)
             for label in exposure.labels

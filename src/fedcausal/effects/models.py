@@ -63,6 +63,9 @@ class Scope:
     # `given` and the selectors of its variables, without those that are constant in `subgroups`.
     covariates: list[str]
 
+    def describe_restrictions(self) -> str:
+        return wording.describe_restrictions(self.subgroups, self.consortium.dictionary.population)
+
     def get_variable(self, name: str) -> Variable:
         return self.consortium.dictionary.get_variable(name)
 
@@ -242,7 +245,7 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
         terms=(*main_terms, *terms.list_further_terms(features, nested_pairs)),
         filters=_merge_filters([*response.family.filters, *_list_filters(scope, restricted_names)]),
     )
-    restriction, count = wording.describe_restrictions(scope.subgroups), len(exposure.labels)
+    restriction, count = scope.describe_restrictions(), len(exposure.labels)
     contrasts = tuple(
         Contrast(
             f"{response.title} {label}{restriction}{suffix}",

@@ -195,8 +195,7 @@ class MomentEstimator:
             measure=measure,
             exposure=question.exposure,
             outcome=question.outcome,
-            title=f"{contrast.title} {contrast.label}".strip()
-            + wording.describe_restrictions(scope.subgroups),
+            title=f"{contrast.title} {contrast.label}".strip() + scope.describe_restrictions(),
             given=question.given,
             sites=sites,
             absent_sites=tuple(

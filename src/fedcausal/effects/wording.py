@@ -15,6 +15,7 @@ from fedcausal.effects.results import (
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count, join_names, join_some_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
+from fedcausal.protocol.population import Population
 
 _SOURCE_SENTENCES: dict[EffectSource, str] = {
     "fit": "From a fitted model.",
@@ -137,13 +138,14 @@ def describe_fixed_selector(subgroup: Subgroup) -> str:
     )
 
 
-def describe_restrictions(subgroups: Sequence[Subgroup]) -> str:
-    """Return the end of a title, which is empty without `subgroups`."""
+def describe_restrictions(subgroups: Sequence[Subgroup], population: Population | None = None) -> str:
+    """Return the end of a title, which is empty without `subgroups` and `population`."""
+    suffix = f", in population {population.format_title()}" if population else ""
     conditions = dict.fromkeys(
         f"{isolate_name(item.selector)} is {' or '.join(map(isolate_name, item.levels))}"
         for item in subgroups
     )
-    return f", where {' and '.join(conditions)}" if conditions else ""
+    return f"{suffix}, where {' and '.join(conditions)}" if conditions else suffix
 
 
 def describe_absence(

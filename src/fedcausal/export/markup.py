@@ -23,7 +23,7 @@ def format_svg(graph: GraphDocument) -> str:
     nodes = {node.name: node for node in compute_layout(graph)}
     width = max([_CAPTION_WIDTH, *(node.x + node.width / 2 for node in nodes.values())]) + 2 * _PADDING
     bottom = max((node.y for node in nodes.values()), default=0) + NODE_HEIGHT + _PADDING
-    height = bottom + 3 * _PADDING
+    height = bottom + (4 if graph.population else 3) * _PADDING
     root = Element("svg", xmlns="http://www.w3.org/2000/svg")
     _set_attributes(root, viewBox=f"{-_PADDING} {-_PADDING} {width:.0f} {height:.0f}", width=round(width))
     _set_attributes(root, font_family="system-ui, sans-serif", font_size=FONT_SIZE, style="max-width:100%")
@@ -52,6 +52,9 @@ def format_svg(graph: GraphDocument) -> str:
         "At each end, arrowhead: not a cause of the other end. No mark: a cause of it, or of selection. "
         "Circle: undetermined."
     )
+    if graph.population:
+        caption = _add_element(root, "text", x=0, y=bottom + 32, fill="#64748b", font_size=11)
+        caption.text = f"Population {graph.population.format_title()}"
     return _serialize_xml(root)
 
 
@@ -62,10 +65,13 @@ def format_graphml(graph: GraphDocument) -> str:
     keys = {
         ("edge", key): _GRAPHML_TYPES[type(value)] for row in rows for key, value in list(row.items())[2:]
     }
-    for (scope, key), type_name in {("graph", "roster_version"): "string", **keys}.items():
+    attributes = {"roster_version": graph.roster_version}
+    attributes |= {"population": graph.population.format_title()} if graph.population else {}
+    for (scope, key), type_name in ({("graph", key): "string" for key in attributes} | keys).items():
         SubElement(root, "key", {"id": key, "for": scope, "attr.name": key, "attr.type": type_name})
     body = SubElement(root, "graph", edgedefault="directed")
-    SubElement(body, "data", key="roster_version").text = graph.roster_version
+    for key, value in attributes.items():
+        SubElement(body, "data", key=key).text = value
     for variable in graph.variables:
         SubElement(body, "node", id=variable)
     for row in rows:

@@ -35,7 +35,7 @@ def get_population_price(table: PriceTable, rho: float | None = None) -> Price:
 
 
 def choose_population_index(reservation: Reservation, charges: Iterable[Charge], unused_index: int) -> int:
-    """Return a snapshot index under which no other charged cohort shares a patient with those of `reservation`.
+    """Return a snapshot index whose other cohorts share no patient with those of `reservation`.
 
     The cohorts of one reservation are disjoint, because those that they select from are.
     """

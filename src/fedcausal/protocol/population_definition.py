@@ -154,7 +154,8 @@ def _select_interval(dictionary: Dictionary, name: str, operator: str, text: str
         declared = "|".join(format_cut_point(item, is_date) for item in cut_points)
         raise InputError(f"{text[:200]!r} is not a declared cut point of {name!r} ({declared})")
     value = cut_points[cut_points.index(value)]
-    return Condition(name, (), *((value, None) if operator == ">=" else (None, value)), is_date)
+    lower, upper = (value, None) if operator == ">=" else (None, value)
+    return Condition(name, (), lower, upper, is_date)
 
 
 def _intersect(first: Condition, second: Condition) -> Condition:

@@ -60,7 +60,7 @@ def compute_answers(
 def apply_declarations(
     table: CohortTable, dictionary: Dictionary, variable_names: Sequence[str]
 ) -> CohortTable:
-    """Return the records that every kind reads: the population's, up to each horizon, and within subgroups."""
+    """Return the records that every kind reads: the population's, up to each horizon and in subgroups."""
     definitions = dictionary.select_definitions(variable_names)
     if definitions.follow_ups:
         table = TruncatedTable(table, definitions.follow_ups)

@@ -15,7 +15,13 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.web.evidence_sections import create_evidence
 from fedcausal.web.markup import Content, Html, create_badge, create_bullets, create_element, create_section
 from fedcausal.web.offline_page import render_static_page
-from fedcausal.web.provenance import Provenance, build_provenance, create_provenance_sections, describe_origin
+from fedcausal.web.provenance import (
+    Provenance,
+    append_population,
+    build_provenance,
+    create_provenance_sections,
+    describe_origin,
+)
 
 _EXPLORATORY_NOTICE = "This is an exploratory search, not an official graph."
 
@@ -34,7 +40,7 @@ def render_dossier_from_json(view_json: bytes, explanation_json: bytes) -> str:
 
 def _render_page(provenance: Provenance, explanation: Explanation) -> str:
     article = create_dossier(provenance, explanation, create_provenance_sections(provenance))
-    return render_static_page(f"Dossier: {explanation.headline}", article)
+    return render_static_page(append_population(f"Dossier: {explanation.headline}", provenance), article)
 
 
 def create_dossier(provenance: Provenance, explanation: Explanation, provenance_sections: Content) -> Html:
@@ -46,7 +52,7 @@ def create_dossier(provenance: Provenance, explanation: Explanation, provenance_
     badges = [(create_badge(text), " ") for text in (explanation.status, explanation.grade) if text]
     return create_element(
         "article",
-        create_element("p", origin, class_="muted origin"),
+        create_element("p", append_population(origin, provenance), class_="muted origin"),
         None if is_official else create_element("p", _EXPLORATORY_NOTICE, class_="notice"),
         create_element("h1", explanation.headline),
         create_element("div", badges, class_="badges"),

@@ -14,6 +14,7 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.web.provenance import (
     Provenance,
     Publication,
+    append_population,
     build_provenance,
     create_roster,
     describe_origin,
@@ -86,7 +87,7 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
     provenance = build_provenance(graph, roster, publication)
     return GraphView(
         **msgspec.structs.asdict(provenance),
-        origin=describe_origin(publication),
+        origin=append_population(describe_origin(publication), provenance),
         settings_description=describe_settings(graph.settings),
         roster_html=str(create_roster(provenance)),
         nodes=[

@@ -39,7 +39,7 @@ def render_static_page(title: str, content: Html) -> str:
     return _render_page(title, "document", content, ())
 
 
-def render_app_page(name: str, data_json: bytes, library_paths: Sequence[str]) -> str:
+def render_app_page(name: str, data_json: bytes, library_paths: Sequence[str], title: str) -> str:
     """The entry point is static/`name`.js, which gets `data_json` from `readPageData`."""
     libraries = list(map(_read_asset, library_paths))
     script = _bundle_modules(_STATIC_DIRECTORY / f"{name}.js", set())
@@ -50,7 +50,7 @@ def render_app_page(name: str, data_json: bytes, library_paths: Sequence[str]) -
         libraries="".join(f"<script>{library}</script>" for library in libraries),
         script=script,
     )
-    return _render_page(f"fedcausal {name}", "app", body, [*libraries, script])
+    return _render_page(title, "app", body, [*libraries, script])
 
 
 def compress_json(content: bytes) -> bytes:

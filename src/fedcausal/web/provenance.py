@@ -59,6 +59,8 @@ class Provenance(msgspec.Struct, frozen=True):
     is_noise_free: bool
     # The variable names of each tier number.
     dictionary_tiers: dict[int, list[str]] = {}
+    # Its name and definition. Empty for a graph of all records.
+    population: str = ""
 
 
 def build_provenance(graph: GraphDocument, roster: Roster, publication: Publication | None) -> Provenance:
@@ -82,7 +84,12 @@ def build_provenance(graph: GraphDocument, roster: Roster, publication: Publicat
         graph.excluded_sites,
         is_noise_free(graph),
         roster.dictionary.group_tiers(),
+        graph.population.format_title() if graph.population else "",
     )
+
+
+def append_population(title: str, provenance: Provenance) -> str:
+    return f"{title} · population {provenance.population}" if provenance.population else title
 
 
 def describe_origin(publication: Publication | None) -> str:

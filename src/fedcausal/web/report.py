@@ -20,8 +20,8 @@ from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
 from fedcausal.web.offline_page import compress_json, render_app_page
-from fedcausal.web.provenance import Provenance, Publication, create_provenance_sections
 from fedcausal.web.variable_table import create_variable_table
+from fedcausal.web.provenance import Provenance, Publication, append_population, create_provenance_sections
 
 # Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
 # have them too (journal/web-app.md).
@@ -75,7 +75,12 @@ def render_report(
         abridgement_notice=_ABRIDGEMENT_NOTICE,
         separations=_list_separations(graph),
     )
-    return render_app_page("report", msgspec.json.encode(data), ["vendor/cytoscape.min.js"])
+    return render_app_page(
+        "report",
+        msgspec.json.encode(data),
+        ["vendor/cytoscape.min.js"],
+        append_population("fedcausal report", view),
+    )
 
 
 def _render_variables(roster: Roster, inspector: Inspector | None, withheld_sites: Collection[str]) -> str:

@@ -200,9 +200,11 @@ async def confirm_consent(context: Context) -> None:
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
     _check_dictionary(dictionary)
     _require_write_order(context.state)
-    if (dictionary.tiers or dictionary.annotations) and not context.state.is_upgraded:
+    if (
+        dictionary.tiers or dictionary.annotations or dictionary.cut_points
+    ) and not context.state.is_upgraded:
         raise UnavailableError(
-            "the replicas are being upgraded; set the tiers, units and descriptions when all run one release"
+            "the replicas are being upgraded; set tiers, annotations and cut points when all run one release"
         )
     async with context.node.services.settings_lock:
         if not context.is_applied:

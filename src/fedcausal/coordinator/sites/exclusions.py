@@ -78,9 +78,7 @@ def find_population_exclusion(
     site, population = state.sites[name], state.get_population(population_name).population
     offered = next((item for item in offer.populations if item.name == population.name), None)
     if offered is None or offered.export.definitions.population != population:
-        detail = (
-            f"the steward has not approved population {population.name!r}, or the site lacks its variables"
-        )
+        detail = f"population {population.name!r} is not approved, or the site lacks one of its variables"
         return ExcludedSite(name, "population_not_approved", detail)
     if offered.exceeded_limit:
         return ExcludedSite(name, "over_budget", offered.exceeded_limit[:MAX_REFUSAL_DETAIL_LENGTH])

@@ -91,7 +91,7 @@ class Store:
         return await self._dictionaries.get_value(digest, lambda: self._read_document(digest, Dictionary))
 
     async def read_search_dictionary(self, population_name: str) -> Dictionary:
-        """Return the newest dictionary, restricted to the population. Raise InputError if that does not fit."""
+        """Return the newest dictionary, restricted to the population, or raise InputError."""
         return self.restrict_dictionary(
             await self.read_dictionary(self.state.dictionary_digest), population_name
         )

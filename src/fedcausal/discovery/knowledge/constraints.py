@@ -80,6 +80,14 @@ class IndexedKnowledge:
             "knowledge.required" + " with the dictionary's declarations" * bool(is_declared.any())
         )
         self.must_precede = self.is_required | ~self.may_precede.T
+        # The variables that define the population.
+        names = dictionary.population.variable_names if dictionary.population else ()
+        self.population_variables = [dictionary.get_index(name) for name in names]
+
+    @property
+    def may_cause_selection(self) -> NDArray[np.bool_]:
+        """By variable: it is, or may be a cause of, a variable that defines the population."""
+        return np.asarray((self.may_precede & ~self.is_forbidden)[:, self.population_variables].any(axis=1))
 
     def select_variables(self, variables: Sequence[int], dictionary: Dictionary) -> "IndexedKnowledge":
         """Return the knowledge about the ascending `variables`. `dictionary` has only those."""

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.orientation.facts import Facts
 from fedcausal.discovery.orientation.marks import (
     ARROW,
@@ -67,9 +68,10 @@ def orient_edges(
     """`is_certain` marks the edges that R4 and PC may take to exist. The last `path_count` facts are R4's."""
     knowledge = problem.knowledge
     premises = Premises(
-        knowledge.is_required,
+        # The rules take an arrowhead to rule out a cause of the selection too, which knowledge may not.
+        knowledge.is_required & ~knowledge.may_cause_selection,
         knowledge.may_precede,
-        knowledge.is_forbidden | ~knowledge.may_precede,
+        _find_nonancestors(knowledge),
         problem.is_observed & ~is_edge,
         is_certain,
         problem.allows_confounding,
@@ -82,6 +84,11 @@ def orient_edges(
         premises = premises._replace(is_certain=premises.is_certain & ~is_disputed)
         orientation = apply_premises(is_edge, facts, premises, path_count)
     return orientation
+
+
+def _find_nonancestors(knowledge: IndexedKnowledge) -> NDArray[np.bool_]:
+    """Return [a, b]: a is known to cause neither b nor the selection."""
+    return (knowledge.is_forbidden | ~knowledge.may_precede) & ~knowledge.may_cause_selection[:, np.newaxis]
 
 
 def apply_premises(
@@ -145,9 +152,8 @@ def _find_forbidden_paths(problem: Problem, graph: Graph) -> NDArray[np.bool_]:
 
     PC turns an arrowhead from knowledge into a tail, which rests on no fact that a conflict could discard.
     """
-    knowledge = problem.knowledge
     is_known = compute_closure(graph.marks.T == TAIL)
-    is_forbidden = knowledge.is_forbidden | ~knowledge.may_precede | (graph.marks.T == ARROW)
+    is_forbidden = _find_nonancestors(problem.knowledge) | (graph.marks.T == ARROW)
     is_on_path = np.zeros_like(is_known)
     for cause, effect in np.argwhere(is_known & is_forbidden).tolist():
         is_on_path |= np.outer(is_known[cause], is_known[:, effect]) & (graph.marks.T == TAIL)

@@ -50,6 +50,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     support: float | None = None
     grade: Grade | None = None
     support_sentence: str = ""
+    # The name and definition of the graph's population. Empty for all records.
+    population: str = ""
     # What this explanation omits, and why.
     notices: tuple[str, ...] = ()
     # The sites that have a column for both variables.
@@ -282,6 +284,7 @@ class PairExplainer:
             headline=headline,
             paragraphs=tuple(paragraphs),
             notices=tuple(self._list_notices(x, y)),
+            population=self._graph.population.format_title() if self._graph.population else "",
             holding_sites=self._list_holding_sites(x, y),
             fitted_effects=tuple(self._estimator.list_fitted_effects(x, y)) if self._estimator else (),
             conflicts=wording.describe_conflicts(conflicts, _MAX_CONFLICT_COUNT),

@@ -93,6 +93,9 @@ def compare_graphs(
                 )
             )
     input_changes = _compare_sites(old, new)
+    if old.population != new.population:
+        titles = (item.population.format_title() if item.population else "all records" for item in (old, new))
+        input_changes.append(InputChange("roster", "The population changed from {} to {}.".format(*titles)))
     if old_roster and new_roster:
         input_changes += _compare_rosters(old_roster, new_roster)
     if old.roster_version != new.roster_version and not input_changes:
@@ -171,6 +174,7 @@ def _list_entries(dictionary: Dictionary) -> set[tuple[str, object]]:
         dictionary.tiers,
         dictionary.follow_ups,
         dictionary.annotations,
+        dictionary.cut_points,
     )
     kinds = {"count": dictionary.counts, "date": dictionary.dates}
     entries: set[tuple[str, object]] = {(name, kind) for kind, names in kinds.items() for name in names}

@@ -66,20 +66,21 @@ def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> Verifi
     path = path / "evidence.zip" if path.is_dir() else path
     with BundleReader(path) as bundle:
         checks, fingerprints = [_check_members(bundle)], []
+        subject = f"the graph of roster {bundle.manifest.roster_version}"
         try:
             verifier = _Verifier(bundle)
         except InputError as error:
             checks.append(build_check("contents", "", [str(error)]))
         else:
-            fingerprints = list_fingerprints(verifier.keys)
+            fingerprints, subject = list_fingerprints(verifier.keys), verifier.format_title(subject)
             checks += verifier.run_checks(trusted_keys)
             if path.name == "evidence.zip" and (copy_path := path.with_name(layout.GRAPH_NAME)).exists():
                 checks.append(verifier.check_graph_copy(copy_path))
-    outcome, conclusion = _conclude_checks(checks, bundle.manifest.roster_version, trusted_keys is not None)
+    outcome, conclusion = _conclude_checks(checks, subject, trusted_keys is not None)
     return VerificationReport(outcome, conclusion, bundle.manifest.roster_version, fingerprints, checks)
 
 
-def _conclude_checks(checks: list[Check], roster_version: str, has_trusted_keys: bool) -> tuple[Outcome, str]:
+def _conclude_checks(checks: list[Check], subject: str, has_trusted_keys: bool) -> tuple[Outcome, str]:
     if failed_names := {check.name for check in checks if check.outcome == "failed"}:
         cause = "the bundle was altered or is missing evidence"
         if failed_names == {"copy"}:
@@ -97,7 +98,7 @@ def _conclude_checks(checks: list[Check], roster_version: str, has_trusted_keys:
     if unchecked:
         limits = "; ".join(check.summary for check in unchecked)
         return "incomplete", f"INCOMPLETE: nothing wrong was found, but {limits}.{advice}"
-    claim = f"the graph of roster {roster_version} follows from"
+    claim = f"{subject} follows from"
     if has_trusted_keys:
         return "verified", f"VERIFIED: {claim} what the sites and the cluster signed."
     return "consistent", f"CONSISTENT: {claim} the bundle's content.{advice}"
@@ -213,6 +214,9 @@ class _Verifier:
         summary = f"search {origin.search_id!r}, published {date}, is signed by cluster {cluster}"
         return build_check("origin", summary, []), cluster
 
+    def format_title(self, subject: str) -> str:
+        return self._graph.format_title(subject)
+
     def _check_roster(self) -> Check:
         version, site_names = self._roster.version, {site.name for site in self._roster.sites}
         claims = {
@@ -242,6 +246,10 @@ class _Verifier:
             problems.append(f"{layout.ROSTER_NAME} has no complete query plan")
         if list(self._graph.outside_contributors or ()) != self._roster.list_outside_contributors():
             problems.append(f"{layout.GRAPH_NAME} misstates the plan's contributors outside the roster")
+        if (self._graph.population or None) != (population := self._roster.dictionary.population):
+            problems.append(f"{layout.GRAPH_NAME} misstates the roster's population")
+        if self._graph.settings.population_name not in ("", population and population.name):
+            problems.append(f"the settings in {layout.GRAPH_NAME} name another population than the roster")
         if self._settings != self._graph.settings:
             problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
         problems += [

@@ -92,7 +92,7 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
             return config
         price = _get_size_price(options)
-        index = _choose_snapshot_index(config, command)
+        index = config.find_unused_index(command.charges)
         noise_key = command.keys.derive_noise_key("size", query_id := f"size {index}")
         config = replace(
             config,
@@ -141,7 +141,7 @@ def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) 
         if (counted := command.project_entry(entry, ())) is None:
             return config
         entries.append(replace(entry, row_count=counted.row_count))
-    index = _choose_snapshot_index(config, command)
+    index = config.find_unused_index(command.charges)
     reservation = Reservation(index, MAIN_STUDY, get_epoch(command.today), price)
     export = _describe_export(
         replace(snapshot, cohorts=(entries[0],)), projection, approval, reservation, command
@@ -214,8 +214,3 @@ def _choose_previous_export(config: SiteConfig, command: AdvanceDate) -> Export 
         waiting=WaitingAdditions(),
         retracted_indices=(),
     )
-
-
-def _choose_snapshot_index(config: SiteConfig, command: AdvanceDate) -> int:
-    holders = (*command.charges, config.size_charge, config.export and config.export.reservation)
-    return max((item.snapshot_index for item in holders if item), default=-1) + 1

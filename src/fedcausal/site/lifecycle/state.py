@@ -214,6 +214,11 @@ class SiteConfig(_Record, frozen=True):
     def newest_snapshot(self) -> Snapshot | None:
         return next(reversed(self.list_valid_snapshots()), None)
 
+    def find_unused_index(self, charges: Iterable[Charge]) -> int:
+        """Return a snapshot index that is neither charged nor reserved."""
+        holders = (*charges, self.size_charge, self.export and self.export.reservation)
+        return max((item.snapshot_index for item in holders if item), default=-1) + 1
+
     def is_advance_due(self, today: date, keys: SiteKeys) -> bool:
         export = None if self.waiting_snapshot else self.export
         has_other_scope = export is not None and export.answer_scope != keys.answer_scope

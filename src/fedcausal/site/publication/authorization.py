@@ -157,8 +157,7 @@ def _reserve_population(authority: Authority, charges: Sequence[Charge], cohort:
     for charge in charges:
         if charge.cohort_id == cohort.cohort_id and charge.reservation:
             return charge.reservation
-    holders = (*charges, source.reservation, *filter(None, [authority.config.size_charge]))
-    unused_index = 1 + max(item.snapshot_index for item in holders)
+    unused_index = authority.config.find_unused_index(charges)
     reservation = replace(
         reservation, snapshot_index=choose_population_index(reservation, charges, unused_index)
     )

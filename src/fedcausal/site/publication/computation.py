@@ -104,8 +104,8 @@ class AnswerComputer:
             computed = answerer.compute_bodies([CountQuery()], known)
         finally:
             if answerer.dictionary.population and CountQuery() not in known:
-                deviation = compute_noise_scale(1.0, get_query_price(answerer.cohort, CountQuery()).rho)
-                self._wait_after_pass(answerer, started_at, max(answerer.table.row_count, 1), deviation)
+                scale = compute_noise_scale(1.0, get_query_price(answerer.cohort, CountQuery()).rho)
+                self._wait_after_pass(answerer, started_at, max(answerer.table.row_count, 1), scale)
         started_at, known = time.monotonic(), {**known, **computed}
         if bodies := answerer.compute_bodies(query_ids, known):
             count = decode_arrays(known[CountQuery()])

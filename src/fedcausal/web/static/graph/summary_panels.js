@@ -50,6 +50,7 @@ export function createOverviewPanel(view, select) {
       `${view.settings_description} separated ${formatQuantity(view.separated_count, "pair")} in ` +
         `${formatQuantity(view.test_count, "test")}.`,
     ),
+    view.population && createParagraph(`Population ${view.population}`, "strong"),
     createParagraph(`Roster ${view.roster_version}`, "muted"),
     createList(
       "Excluded sites",

@@ -1,0 +1,156 @@
+"""Populations on a replica and three sites that run as processes, through the users' commands."""
+
+import contextlib
+import json
+
+import pandas as pd
+import pytest
+
+from fedcausal.ingest.sources.source import open_source
+from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.graph_document import decode_graph
+from fedcausal.simulation.local_study import open_study
+from fedcausal.site.lifecycle.snapshots import take_snapshot
+from testbed.coordinator_cluster import wait_until
+from tests.support import drug_study
+from tests.support.deployment import Deployment
+from tests.support.site_harness import Site
+from tests.support.system_studies import run_fedcausal
+
+DEFINITION = "age >= 60 and diabetes = 1"
+TITLE = f"older_diabetics ({DEFINITION})"
+
+
+@pytest.fixture(scope="module")
+def study_directory(tmp_path_factory):
+    directory = drug_study.write_study(tmp_path_factory.mktemp("populations") / "study", site_count=3)
+    dictionary = pd.read_csv(directory / "variables.csv", dtype=str)
+    dictionary["cut_points"] = dictionary["name"].map({"age": "60|95"})
+    dictionary.to_csv(directory / "variables.csv", index=False)
+    # Sorted records leave some blocks of 65,536 without a member of the population.
+    records = pd.concat([pd.read_parquet(path) for path in sorted(directory.glob("sites/site[12]*"))])
+    records.sort_values("age").to_parquet(directory / "sites/site1.parquet", index=False)
+    (directory / "sites/site2.parquet").unlink()
+    return directory
+
+
+@pytest.fixture(scope="module")
+def deployment(study_directory):
+    study = open_study(study_directory)
+    with contextlib.ExitStack() as stack:
+        deployment = Deployment(stack, study_directory.parent, study, replica_count=1)
+        deployment.start_replicas()
+        for name, node in deployment.cluster.sites.items():
+            take_snapshot(
+                node.directory, open_source(study.site_paths[name], study.dictionary), study.dictionary
+            )
+            Site(node.directory).approve(variable_names=study.dictionary.names)
+        deployment.start_sites()
+        client = deployment.create_client()
+        wait_until(lambda: all(site.cohorts for site in client.list_sites()))
+        yield deployment
+
+
+def run_analyst_command(deployment, *arguments, exit_code=0):
+    result = run_fedcausal(*arguments, "-c", deployment.cluster.get_credential_path(), exit_code=exit_code)
+    return " ".join((result.stdout + result.stderr).split())
+
+
+def approve_sites(deployment, *options):
+    results = [
+        run_fedcausal("site", "approve", node.directory, "--yes", *options)
+        for node in deployment.cluster.sites.values()
+    ]
+    return " ".join((results[0].stdout + results[0].stderr).split())
+
+
+def list_spent_rhos(client):
+    return [site.spent_rho for site in client.list_sites()]
+
+
+def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, study_directory, tmp_path):
+    client = deployment.create_client()
+    where = "diabetes = 1 AND age >= 60"
+    assert TITLE in run_analyst_command(
+        deployment, "population", "define", "older_diabetics", "--where", where
+    )
+    client.define_population("non_diabetics", "diabetes != 1")
+    client.define_population("oldest", "age >= 95")
+    with pytest.raises(InputError, match="already exists"):
+        client.define_population("oldest", "age >= 60")
+    with pytest.raises(NotFoundError, match="population 'typo' does not exist"):
+        client.submit_search(population="typo")
+    with pytest.raises(InputError, match="cannot change the official settings"):
+        client.submit_search(population="oldest", changes_official=True)
+
+    # It pauses at no charge until the stewards approve.
+    initial_rhos = list_spent_rhos(client)
+    assert (
+        client.submit_search(search_id="older", population="older_diabetics").settings.kind == "exploratory"
+    )
+    wait_until(lambda: "site approve --population" in client.get_search("older").pause_reason)
+    assert list_spent_rhos(client) == initial_rhos
+    client.cancel_search("older")
+    assert TITLE in approve_sites(deployment, "--population", "older_diabetics,non_diabetics,oldest")
+    assert "2 of 2" in run_analyst_command(deployment, "population", "list")
+    submit = ("search", "submit", "--population", "older_diabetics")
+    assert "at most rho 0.0299" in run_analyst_command(deployment, *submit, "--dry-run")
+
+    results = tmp_path / "results"
+    client.submit_search(search_id="first", population="older_diabetics")
+    wait_until(lambda: list_spent_rhos(client) != initial_rhos)
+    deployment.kill_replicas()
+    deployment.cluster.sites["site0"].kill()
+    deployment.start_replicas()
+    deployment.start_sites()
+    run_analyst_command(deployment, *submit, "--id", "first", "-o", results)
+    graph = decode_graph((results / "graph.json").read_bytes())
+    assert graph.population.format_title() == TITLE
+    assert client.list_official_settings() == []
+    for site in client.get_population("older_diabetics").sites:
+        records = pd.read_parquet(study_directory / f"sites/{site.name}.parquet").query(
+            "age >= 60 and diabetes"
+        )
+        assert site.noisy_record_count == pytest.approx(len(records), abs=500)
+    run_fedcausal(
+        "reference", study_directory, "--seed", 0, "--roster-from", results, "-o", tmp_path / "pooled"
+    )
+    assert (tmp_path / "pooled/graph.json").read_bytes() == (results / "graph.json").read_bytes()
+
+    # A disjoint stratum costs nothing further.
+    spent_rhos = list_spent_rhos(client)
+    assert spent_rhos == pytest.approx([rho + 0.03 * 0.995 for rho in initial_rhos], rel=0.01)
+    client.run_search(population="non_diabetics")
+    assert list_spent_rhos(client) == pytest.approx(spent_rhos)
+    assert client.run_search(population="older_diabetics", kind="stored_only").document.edges == graph.edges
+
+    fit = ("effect", "drug", "stroke", "--given", "age", "--fit", "--yes", "-g", "first", "--json")
+    output = run_fedcausal(*fit, "-c", deployment.cluster.get_credential_path()).stdout
+    (effect,) = (item for item in json.loads(output) if item["measure"] == "hazard_ratio")
+    assert TITLE in effect["title"]
+    print(effect)
+    client.download_results("first", results)
+    assert TITLE in " ".join(run_fedcausal("verify", results).stdout.split())
+
+    # The graph of all records has a plan of its own, and no population.
+    official = client.run_search()
+    assert not official.document.population
+    assert official.document.roster_version != graph.roster_version
+    assert client.run_search(kind="stored_only").document.roster_version == official.document.roster_version
+
+    client.submit_search(search_id="small", population="oldest")
+    wait_until(lambda: "too_few_records" in client.get_search("small").pause_reason)
+
+    assert "confirmed the restriction" in approve_sites(deployment, "--exclude-population", "older_diabetics")
+    assert "no site of the last graph still consents" in run_analyst_command(
+        deployment, *submit, "--stored-only", exit_code=6
+    )
+
+
+def test_run_in_a_population_equals_the_reference(study_directory, tmp_path):
+    options = ("--seed", 3, "--where", DEFINITION, "--population", "older_diabetics")
+    assert TITLE in " ".join(
+        run_fedcausal("run", study_directory, *options, "-o", tmp_path / "run").stdout.split()
+    )
+    run_fedcausal("reference", study_directory, *options, "-o", tmp_path / "pooled")
+    assert (tmp_path / "pooled/graph.json").read_bytes() == (tmp_path / "run/graph.json").read_bytes()
