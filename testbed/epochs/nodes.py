@@ -26,6 +26,7 @@ from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.roster import Plan, PlanRound, Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.quotes import quote_export
 from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.lifecycle.transitions import apply_command
@@ -59,7 +60,8 @@ class SimulatedSite:
 
     @property
     def authority(self) -> Authority:
-        return Authority(self.config, self.config.list_offered_exports(self.keys))
+        populations = list_population_exports(self.config, self.keys)
+        return Authority(self.config, self.config.list_offered_exports(self.keys), populations=populations)
 
     def apply_command(self, command: commands.Command) -> None:
         self.config = apply_command(self.config, command)

@@ -128,7 +128,7 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     output = run_fedcausal(*fit, "-c", deployment.cluster.get_credential_path()).stdout
     (effect,) = (item for item in json.loads(output) if item["measure"] == "hazard_ratio")
     assert TITLE in effect["title"]
-    print(effect)
+    assert effect["combined"]["estimate"] == pytest.approx(0.75, abs=0.1)
     client.download_results("first", results)
     assert TITLE in " ".join(run_fedcausal("verify", results).stdout.split())
 
