@@ -231,7 +231,7 @@ class SiteAgent:
         except Exception as error:
             # A refresh may have deleted the cohort during the pass.
             authority = self._loader.get_authority()
-            if authority.get_cohort(batch.cohort_id)[0] is not authority.exports[0]:
+            if authority.is_replaced(authority.get_cohort(batch.cohort_id)[0]):
                 raise RefusalError("unknown_cohort", f"cohort {batch.cohort_id} was replaced") from None
             _logger.error("computation_failed", extra=_describe_failure(error))
             raise RefusalError("site_error", "the computation failed; see the site's log") from None
