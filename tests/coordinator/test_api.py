@@ -7,6 +7,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedcausal.api import endpoints as api
+from fedcausal.api import population_endpoints
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.evidence.verification.verifier import verify_bundle
@@ -19,7 +20,10 @@ from testbed.coordinator_cluster import wait_until
 from testbed.scripted_site import DICTIONARY
 
 ENDPOINTS = [
-    value for module in (api, endpoints) for value in vars(module).values() if isinstance(value, api.Endpoint)
+    value
+    for module in (api, endpoints, population_endpoints)
+    for value in vars(module).values()
+    if isinstance(value, api.Endpoint)
 ]
 NAMES = DICTIONARY.names
 
