@@ -20,8 +20,8 @@ from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
 from fedcausal.web.offline_page import compress_json, render_app_page
-from fedcausal.web.variable_table import create_variable_table
 from fedcausal.web.provenance import Provenance, Publication, append_population, create_provenance_sections
+from fedcausal.web.variable_table import create_variable_table
 
 # Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
 # have them too (journal/web-app.md).

@@ -45,7 +45,18 @@ logger = logging.getLogger(__name__)
 _MAX_AUDITED_WRITE_COUNT = 1000
 _COMMAND_TYPES = [
     value
-    for module in (administration, fits, plans, populations, rollbacks, searches, sessions, signatures, sites, webhooks)
+    for module in (
+        administration,
+        fits,
+        plans,
+        populations,
+        rollbacks,
+        searches,
+        sessions,
+        signatures,
+        sites,
+        webhooks,
+    )
     for value in vars(module).values()
     if isinstance(value, type) and issubclass(value, Command) and value is not Command
 ]
