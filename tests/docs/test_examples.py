@@ -29,6 +29,7 @@ TESTED_PAGES = {
     "docs/security.md",
     "docs/simulation.md",
     "docs/stewards.md",
+    "docs/tutorial.md",
 }
 DICTIONARY = """name,type,levels,lower,upper
 age,continuous,,0,120
@@ -68,6 +69,13 @@ def test_bill_of_materials(tmp_path):
     dependencies = {item["ref"]: item["dependsOn"] for item in document["dependencies"]}
     assert "llvmlite" in dependencies["numba"] and "pytest" not in urls
     assert {name for names in dependencies.values() for name in names} == set(urls)
+
+
+def test_tutorial_shows_what_its_commands_print(tmp_path):
+    with Terminal(tmp_path) as terminal:
+        output = terminal.run_page("docs/tutorial.md")
+    lines = "".join(list_blocks("docs/tutorial.md", "text")).splitlines()
+    assert len(lines) > 5 and [line for line in lines if line not in output] == []
 
 
 def test_local_runs(tmp_path):
