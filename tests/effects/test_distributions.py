@@ -104,7 +104,6 @@ def test_ordinal_outcome_whose_variance_is_mostly_suppressed_has_no_difference()
     assert effect.measure == "correlation" and "extreme values of days" in effect.sentence
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no answer locates the suppressed records")
 def test_difference_that_comes_from_a_few_far_suppressed_levels_is_covered():
     effect, expected = estimate_flat_tail_effect(0.01, 25)
     assert effect.measure == "correlation" or effect.combined.lower < expected < effect.combined.upper

@@ -120,7 +120,7 @@ def test_exposure_with_its_own_subgroup_needs_a_fit():
     )
 
 
-def test_event_gets_a_hazard_ratio_from_its_family():
+def test_event_gets_a_rate_ratio_from_its_family():
     def draw_columns(rng):
         age = rng.normal(size=ROW_COUNT)
         drug = draw_binary(rng, 0.6 * age - 0.5)
@@ -135,7 +135,8 @@ def test_event_gets_a_hazard_ratio_from_its_family():
 
     study = create_study(draw_columns, follow_ups=[FollowUp("stroke", "years", 5.0)])
     [effect] = study.read_effects("drug", "stroke", ["age"])
-    assert effect.measure == "hazard_ratio" and effect.sites[0].event_count
+    assert effect.measure == "rate_ratio" and effect.sites[0].event_count
+    assert effect.title == "Rate ratio of stroke for drug" and "`effect --fit` gives" in effect.sentence
     check_estimate(effect, math.log(0.75), max_error=0.04, max_margin=0.1)
 
 

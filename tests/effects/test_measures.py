@@ -55,7 +55,6 @@ def test_hazard_and_rate_ratios_allow_for_unequal_follow_up():
         study.fit_effects("drug", "stroke", measure="risk_ratio")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline hazard is taken to be constant")
 def test_hazard_ratio_allows_for_a_baseline_hazard_that_falls():
     [effect] = create_follow_up_study(shape=0.6)[0].fit_effects("drug", "stroke", ["age"])
     check_estimate(effect, math.log(0.75), max_error=0.05, max_margin=0.15)

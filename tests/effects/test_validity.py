@@ -444,19 +444,8 @@ def test_outcome_whose_values_are_mostly_at_a_nonzero_detection_limit(limit, see
     check_effect(effect, expected, max_error=0.15 * expected, max_margin=0.9 * expected)
 
 
-CLIPPING_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the noise on the outer quantiles decides the estimate"
-)
-
-
-@pytest.mark.parametrize(
-    ("limit", "seed"),
-    [
-        *((5, seed) for seed in (1, 2, 3, 4)),
-        *(pytest.param(8, seed, marks=CLIPPING_XFAIL) for seed in (1, 2, 3)),
-        (8, 4),
-    ],
-)
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+@pytest.mark.parametrize("limit", [5, 8])
 def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit, seed):
     effect, expected = estimate_troponin_effect(limit, seed)
     if effect.measure == "slope":
@@ -467,7 +456,6 @@ def test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped(limit
 
 @pytest.mark.parametrize("limit", [5, 8])
 def test_mostly_clipped_outcome_has_a_small_median_error_over_ten_seeds(limit):
-    """Bounds the expected failures that have `CLIPPING_XFAIL`."""
     errors, margins = [], []
     for effect, expected in (estimate_troponin_effect(limit, seed) for seed in range(1, 11)):
         if effect.measure == "slope":

@@ -1,11 +1,9 @@
-"""The outer quantiles of a noisy marginal. docs/known-issues.md describes the expected failure."""
+"""The outer quantiles of a noisy marginal."""
 
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.queries import MarginalQuery
-from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.effects.cohorts import Consortium
 from fedcausal.simulation.reference import PooledSites
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
@@ -13,15 +11,10 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 
 def compute_quantiles(model, site_name, variable_name, noise_seed):
     sites = PooledSites(model.dictionary, {site_name: model.get_table(site_name)}, noise_seed, thread_count=1)
-    [site], _ = sites.list_sites()
-    [arrays] = sites.get_answers([AnswerKey(site_name, site.cohorts[0].cohort_id, MarginalQuery())])
-    marginals = decode_marginals(model.dictionary.variables, arrays)
-    return next(item.quantiles for item in marginals if item.variable.name == variable_name)
+    consortium = Consortium(sites.build_summary_roster(), sites)
+    return consortium.get_distribution(consortium.cohorts[0], variable_name).quantiles
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the noise of an empty bin exceeds the histogram's threshold"
-)
 def test_noise_gives_no_false_tail():
     scenario = get_scenario("slope_shift", site_count=6, variable_count=12, total_row_count=360_000)
     model = generate_model(replace(scenario, sites=replace(scenario.sites, size_ratio=1.0)), 201)

@@ -9,9 +9,11 @@ from itertools import combinations
 import numpy as np
 
 from fedcausal.effects import wording
+from fedcausal.effects.baseline_hazard import TIME_PROBABILITIES
 from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.results import AbsentSite
+from fedcausal.effects.tails import bound_suppressed_distance, has_unresolved_tail, remove_false_tails
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.dictionary import Dictionary, Subgroup
 from fedcausal.protocol.encoding import Arrays
@@ -64,6 +66,18 @@ class ReleasedCohort:
         noise = self.count_noise * math.sqrt(np.count_nonzero(counts) + 2)
         return not counts.all() and merged_count > max(2 * noise, MAX_MERGED_SHARE * counts.max())
 
+    def has_unresolved_tail(self, name: str) -> bool:
+        return has_unresolved_tail(self.get_marginal(name), self.count_noise)
+
+    def bound_suppressed_distance(self, name: str) -> float:
+        cohort = self.cohort
+        return bound_suppressed_distance(
+            self.get_marginal(name),
+            cohort.noisy_record_count,
+            self.count_noise,
+            cohort.noise_plan.min_record_count,
+        )
+
     @property
     def count_noise(self) -> float:
         """About the standard deviation of the noise on a count of the marginal answer."""
@@ -80,6 +94,7 @@ class Consortium:
         self.has_plan = set(withheld_sites).isdisjoint(roster.list_plan_contributors())
         self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
         self._site_variables = {site.name: site.variable_names for site in roster.sites}
+        self._distributions: dict[str, dict[ReleasedCohort, Marginal]] = {}
 
     @cached_property
     def cohorts(self) -> list[ReleasedCohort]:
@@ -91,6 +106,16 @@ class Consortium:
             ReleasedCohort(site, cohort, self.dictionary, answer)
             for (site, cohort), answer in zip(pairs, answers, strict=True)
         ]
+
+    def get_distribution(self, cohort: ReleasedCohort, name: str) -> Marginal:
+        """Return the cohort's marginal without a false tail."""
+        if name not in self._distributions:
+            cohorts = [item for item in self.cohorts if item.has_variables([name])]
+            marginals = remove_false_tails(
+                [item.get_marginal(name) for item in cohorts], [item.count_noise for item in cohorts]
+            )
+            self._distributions[name] = dict(zip(cohorts, marginals, strict=True))
+        return self._distributions[name][cohort]
 
     def read_answers(self, cohorts: Sequence[ReleasedCohort], query: Query) -> list[Arrays]:
         keys = [AnswerKey(item.site, item.cohort.cohort_id, query) for item in cohorts]
@@ -177,7 +202,11 @@ def describe_cohort(
 ) -> ModelCohort:
     """`tables` are those that `model` was built from. With filters they differ from the cohort's own."""
     marginal = cohort.get_marginal(model.response.variable)
-    means = (marginal.outcome_mean, marginal.time_mean) if model.exposure else ()
+    event_count = person_time = None
+    if model.exposure:
+        event_count, person_time = (
+            mean * marginal.observed_count for mean in (marginal.outcome_mean, marginal.time_mean)
+        )
     return ModelCohort(
         cohort.site,
         cohort.cohort.cohort_id,
@@ -186,5 +215,16 @@ def describe_cohort(
         contrasts,
         model.response.deviation,
         model.response.mean,
-        *(mean * marginal.observed_count for mean in means),
+        event_count,
+        person_time,
+        _list_time_quantiles(tables, model),
     )
+
+
+def _list_time_quantiles(tables: FeatureTables, model: Model) -> tuple[float, ...]:
+    if not (model.family.exposure and model.family.time_term_indices):
+        return ()
+    name, horizon = model.family.exposure.variable, model.family.exposure.knots[-1]
+    end = min((item.horizon for item in tables.follow_ups if item.time == name), default=horizon)
+    quantiles = tables.marginals[name].get_quantiles(TIME_PROBABILITIES[1:-1]).clip(0, end)
+    return (0.0, *np.sort(quantiles).tolist(), end)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedcausal.effects.baseline_hazard import Baseline
 from fedcausal.effects.fit_records import Estimand, ModelCohort
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, estimate_between_variance
 from fedcausal.effects.newton_step import ScoreEquations, Steps, compute_steps
@@ -37,6 +38,7 @@ class CohortSums(NamedTuple):
     sums: FamilySums
     # The coefficients at which `sums` were computed.
     start: Array
+    baseline: Baseline | None = None
 
 
 class PooledStep(NamedTuple):
@@ -196,7 +198,7 @@ def list_estimates(
         biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
         if is_ratio(estimand.measure):
             biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
-        biases = np.hypot(biases, omitted_confounding)
+        biases = np.hypot(biases, omitted_confounding) + (item.cohort.tail_biases or 0.0)
         covariances, predicted = (
             weights @ matrices[row] @ weights.T
             for matrices in (steps.covariances, steps.predicted_covariances)

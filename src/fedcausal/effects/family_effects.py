@@ -102,6 +102,11 @@ class FamilyEstimator:
         ]
         if others or not locations:
             return []
+        measure, notes = response.measure, list[str]()
+        if measure == "hazard_ratio":
+            # The search's families have a constant baseline, and no answer shows whether the hazard is.
+            measure, notes = "rate_ratio", [wording.CONSTANT_RATE_NOTE]
+            response = response._replace(title=wording.describe_rate_ratio(question.outcome))
         exposure, restriction = build_exposure(scope), scope.describe_restrictions()
         contrasts = (
             Contrast(f"{response.title} {label}{restriction}", label, exposure.size)
@@ -121,7 +126,8 @@ class FamilyEstimator:
         if not best:
             return []
         if names := sorted({name for *_, own_names in best.values() for name in own_names}):
-            estimand = replace(estimand, notes=(wording.describe_complete_cases(names),))
+            notes.append(wording.describe_complete_cases(names))
+        estimand = replace(estimand, measure=measure, notes=tuple(notes))
         absent_sites = list(self._consortium.iterate_absent_sites({site for site, _ in best}, question.names))
         return list(build_effects(estimand, [item for _, item, _ in best.values()], absent_sites, "family"))
 
@@ -174,7 +180,7 @@ class FamilyEstimator:
     ) -> list[CohortEstimate]:
         all_items, mean_products = self._read_family(location)
         pairs = [
-            (item, projection)
+            (_allow_for_suppressed_levels(item, cohort, estimand, exposure), projection)
             for cohort, item in all_items.items()
             if cohort in scope.cohorts
             and (projection := _project_model(scope, exposure, location.family, cohort))
@@ -182,7 +188,6 @@ class FamilyEstimator:
         misfit = float(np.median([projection.misfit for _, projection in pairs])) if pairs else math.inf
         if misfit > _MAX_MISFIT:
             return []
-        # Noise can give one cohort's marginal a false tail, and so a wrong unit.
         pairs = [pair for pair in pairs if pair[1].misfit <= _MAX_MISFIT]
         dispersions = equations.estimate_dispersions(estimand, [item for item, _ in pairs])
         items, systems, removed_squares = [], [], []
@@ -224,6 +229,19 @@ class FamilyEstimator:
         )
         means = (weights * [item.values for item in estimates]).sum(axis=0) / weights.sum(axis=0).clip(1e-300)
         return [item._replace(biases=item.biases + bias_share * np.abs(means)) for item in estimates]
+
+
+def _allow_for_suppressed_levels(
+    item: CohortSums, cohort: ReleasedCohort, estimand: Estimand, exposure: Exposure
+) -> CohortSums:
+    if estimand.measure != "slope":
+        return item
+    distance = cohort.bound_suppressed_distance(estimand.question.outcome) / item.cohort.scales[0] ** 2
+    biases = (
+        distance * exposure.step * table.magnitude / table.deviation**2 if table else 0.0
+        for table in map(cohort.tables.get_table, exposure.features)
+    )
+    return item._replace(cohort=replace(item.cohort, tail_biases=tuple(biases)))
 
 
 def _allow_for_own_steps(
@@ -320,8 +338,12 @@ def _project_model(
     for name in (exposure_name, *covariates):
         if len(scope.get_variable(name).levels) > 2 and cohort.has_merged_levels(name):
             return None
+    if cohort.has_unresolved_tail(exposure_name) or (
+        family.link == "identity" and cohort.has_unresolved_tail(family.response.variable)
+    ):
+        return None
     main_terms = _list_main_terms(family, exposure_name)
-    loadings, misfits = _fit_functions(cohort, list(main_terms.values()), exposure.features)
+    loadings, misfits = _fit_functions(scope, cohort, list(main_terms.values()), exposure.features)
     kept_indices = list(_list_covariate_terms(scope, family))
     exposure_columns = np.zeros((family.size, len(exposure.features)))
     exposure_columns[list(main_terms)] = loadings
@@ -332,20 +354,20 @@ def _project_model(
     else:
         units, misfit = 1.0 * (misfits < 1e-3), 0.0
     if family.link == "identity":
-        slopes, outcome_misfits = _fit_functions(cohort, [family.response], [family.response])
+        slopes, outcome_misfits = _fit_functions(scope, cohort, [family.response], [family.response])
         units, misfit = units * slopes[0, 0], misfit + float(outcome_misfits[0])
     return _Projection(columns, units, misfit) if units.any() else None
 
 
 def _fit_functions(
-    cohort: ReleasedCohort, features: Sequence[Feature], targets: Sequence[Feature]
+    scope: Scope, cohort: ReleasedCohort, features: Sequence[Feature], targets: Sequence[Feature]
 ) -> tuple[Array, Array]:
     """Regress functions of one variable on its `features`, under the cohort's marginal.
 
     The function is the value itself for a numeric variable, and otherwise each of `targets`. Return the
     loadings, by feature and function, and the share of each function's variance that they miss.
     """
-    marginal = cohort.get_marginal(features[0].variable)
+    marginal = scope.consortium.get_distribution(cohort, features[0].variable)
     if grid := cohort.tables.get_grid(marginal.variable.name):
         values = marginal.get_quantiles(_PROBABILITIES)[:, None]
         codes, weights = grid.encode_values(values[:, 0]), np.ones(len(values))

@@ -11,6 +11,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import equations
+from fedcausal.effects.baseline_hazard import (
+    build_constant_baseline,
+    choose_degree,
+    convert_equations,
+    update_baseline,
+)
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
 from fedcausal.effects.meta_analysis import Array
@@ -40,7 +46,10 @@ _MIN_FURTHER_Z_SCORE = 2.0
 
 def start_fit(plan: FitPlan) -> Fit:
     starts = ((0.0,) * plan.family.size,) * len(plan.cohorts)
-    return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts),))
+    baselines = tuple(
+        build_constant_baseline(item.time_quantiles[-1]) for item in plan.cohorts if item.time_quantiles
+    )
+    return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts, baselines=baselines),))
 
 
 def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:
@@ -89,9 +98,9 @@ def _decode_sums(
     def decode_answer(index: int, key: AnswerKey, answer: Arrays | None) -> CohortSums | None:
         assert isinstance(key.query, FamilyQuery)
         sums = None if answer is None else decode_family_answer(key.query, answer)[0]
-        return (
-            CohortSums(plan.cohorts[index], sums, np.array(fit_round.coefficients[index])) if sums else None
-        )
+        start = np.array(fit_round.coefficients[index])
+        baseline = fit_round.baselines[index] if fit_round.baselines else None
+        return CohortSums(plan.cohorts[index], sums, start, baseline) if sums else None
 
     items = map(decode_answer, range(len(answers)), fit_round.list_keys(plan), answers)
     return {index: item for index, item in enumerate(items) if item}
@@ -101,7 +110,13 @@ def _solve_round(plan: FitPlan, items: Sequence[CohortSums]) -> Solution:
     dispersions = equations.estimate_dispersions(plan.estimand, items)
     if plan.estimand.measure == "risk_difference":
         dispersions *= _estimate_variance_ratio(plan, items)
-    return equations.solve_equations(list(map(equations.build_equations, items, dispersions)))
+    systems = list(map(equations.build_equations, items, dispersions))
+    for index, item in enumerate(items):
+        if item.baseline:
+            systems[index] = convert_equations(
+                systems[index], plan.family.time_term_indices, item.baseline, item.cohort.time_quantiles
+            )
+    return equations.solve_equations(systems)
 
 
 def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> float:
@@ -151,9 +166,21 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
         shares = between_variances / np.maximum(between_variances + variances, 1e-300)
         offsets = shares * (solution.steps.steps - pooled.means) * solution.steps.is_free
         starts[list(items)] += offsets if is_linear else offsets.clip(-_MAX_LOCAL_OFFSET, _MAX_LOCAL_OFFSET)
+    baselines = rounds[-1].baselines
+    if time_indices := plan.family.time_term_indices:
+        degree = choose_degree(
+            baselines[0].degree, pooled.means[time_indices], pooled.variances[time_indices]
+        )
+        baselines = tuple(
+            update_baseline(baseline, cohort.time_quantiles, start[time_indices], degree)
+            for baseline, cohort, start in zip(baselines, plan.cohorts, starts, strict=True)
+        )
+        # Their step is now in the baselines.
+        starts[:, time_indices] = 0
     return FitRound(
         share=round(1 - len(rounds) * CHEAP_ROUND_SHARE, 6) if is_last else CHEAP_ROUND_SHARE,
         coefficients=tuple(map(tuple, (starts.round(6) + 0.0).tolist())),
+        baselines=baselines,
         residual_deviation=round(residual_deviation, 3),
         is_last=is_last,
     )

@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Iterator
 import msgspec
 from msgspec.structs import replace
 
+from fedcausal.effects.baseline_hazard import Baseline, apply_baseline
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion, Measure
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
@@ -14,7 +15,7 @@ from fedcausal.protocol.family_queries import Family, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
-FIT_CODE_VERSION = 1
+FIT_CODE_VERSION = 2
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
 
@@ -72,6 +73,10 @@ class ModelCohort(msgspec.Struct, frozen=True):
     # As in `SiteInterval`.
     event_count: float | None = None
     person_time: float | None = None
+    # For a model with time terms: the follow-up times at `TIME_PROBABILITIES`, from 0 to the longest.
+    time_quantiles: tuple[float, ...] = ()
+    # For a difference in an ordinal outcome: the most that its suppressed levels can change each contrast.
+    tail_biases: tuple[float, ...] = ()
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -122,6 +127,8 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
     share: float
     # For each cohort of the plan.
     coefficients: tuple[tuple[float, ...], ...]
+    # For each cohort, if the model has time terms.
+    baselines: tuple[Baseline, ...] = ()
     residual_deviation: float = 1.0
     is_last: bool = False
     # The cohorts whose answers count. None until the round has ended.
@@ -130,13 +137,16 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
     def list_keys(self, plan: FitPlan) -> list[AnswerKey]:
         """Return the query of each cohort of the plan."""
         family = replace(plan.family, residual_deviation=self.residual_deviation)
+        families = [apply_baseline(family, item) for item in self.baselines] or [family] * len(plan.cohorts)
         return [
             AnswerKey(
                 cohort.site,
                 cohort.cohort_id,
-                build_family_query([replace(family, coefficients=start)], "fit", price.scale_by(self.share)),
+                build_family_query([replace(own, coefficients=start)], "fit", price.scale_by(self.share)),
             )
-            for cohort, price, start in zip(plan.cohorts, plan.prices, self.coefficients, strict=True)
+            for cohort, price, own, start in zip(
+                plan.cohorts, plan.prices, families, self.coefficients, strict=True
+            )
         ]
 
     def list_answered_keys(self, plan: FitPlan) -> list[AnswerKey]:

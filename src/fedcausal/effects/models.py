@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import terms, wording
+from fedcausal.effects.baseline_hazard import build_constant_baseline, list_time_terms
 from fedcausal.effects.cohorts import Consortium, ReleasedCohort, collect_permitted_levels, pool_level_counts
 from fedcausal.effects.fit_records import Contrast, Estimand
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError, Measure
@@ -145,7 +146,7 @@ def _build_rate_response(scope: Scope, outcome: Variable, time_name: str, horizo
     assert isinstance(line, Spline)
     limits = 0.0, max(round(line.knots[1]), 2.0)
     family = Family(Spline(outcome.name, limits, limits), (), "log", exposure=exposure)
-    return Response("rate_ratio", f"Rate ratio of {name}", family)
+    return Response("rate_ratio", wording.describe_rate_ratio(outcome.name), family)
 
 
 def build_exposure(scope: Scope) -> Exposure:
@@ -237,6 +238,8 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     main_terms: list[Term] = [(feature,) for feature in exposure.features]
     main_terms += [(feature, modifier) for modifier in modifiers for feature in exposure.features]
     main_terms += [(feature,) for main, _ in features.values() for feature in main]
+    if response.measure == "hazard_ratio" and (time := response.family.exposure):
+        main_terms += list_time_terms(time.variable, build_constant_baseline(time.knots[-1]))
     nested_pairs = {
         frozenset((name, item.selector)) for name in names for item in scope.consortium.list_subgroups(name)
     }

@@ -36,6 +36,8 @@ from fedcausal.queries.features import build_feature_maps, scale_feature_map
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
 _MAX_EXTRAPOLATED_SHARE = 0.4
+# A difference is not informative if suppressed levels can move the standardized slope by more than this.
+_MAX_SUPPRESSED_SHIFT = 0.5
 # The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
 _CLIPPED_BIAS_RATIO, _MAX_CLIPPED_BIAS_SHARE = 4.0, 0.7
 
@@ -81,7 +83,7 @@ class MomentEstimator:
         ]
         clipped_name = next((contrast.clipped_name for contrast in contrasts if contrast.clipped_name), "")
         contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names)))
-        return _note_omissions(effects, contrast_count, clipped_name)
+        return _note_omissions(effects, contrast_count, dictionary.find_variable(clipped_name))
 
     @cached_property
     def _table(self) -> MomentTable:
@@ -103,7 +105,7 @@ class MomentEstimator:
             for index, feature_map in zip(indices, feature_maps, strict=True):
                 if len(feature_map.slots):
                     columns[marginals[index].variable.name][row] = CohortVariable(
-                        marginals[index],
+                        self._consortium.get_distribution(item, marginals[index].variable.name),
                         scale_feature_map(feature_map, answers[row]["feature_scales"][index]),
                         item.count_noise,
                         cohort.noisy_record_count,
@@ -169,7 +171,15 @@ class MomentEstimator:
                 bias_shares, clipped_name = _assess_clipping(
                     regression, terms, scales, (exposure, outcome), is_usable
                 )
-                biases = biases + bias_shares * np.abs(values)
+                tail_biases = regression.bound_suppressed_biases(terms[EXPOSURE], x_scale, y_scale)
+                shifts = tail_biases * np.sqrt(terms[EXPOSURE].variances) / y_scale.deviation
+                if is_usable.any() and np.median(shifts[is_usable]) > _MAX_SUPPRESSED_SHIFT:
+                    clipped_name = outcome
+                biases = biases + bias_shares * np.abs(values) + tail_biases
+                # Such a cohort's slope is that of the clipped values, and its small variance would dominate.
+                for side, scale in enumerate(scales):
+                    is_usable &= regression.bound_clipped_shares(side, scale) <= _MAX_CLIPPED_SHARE
+                variances = np.where(is_usable, variances, np.inf)
                 slopes = Estimates(step * values, step**2 * variances, step * biases)
                 yield _Contrast(
                     "slope", wording.describe_difference(y), label, slopes, is_usable, clipped_name
@@ -222,7 +232,10 @@ def _assess_clipping(
     weights = regression.moments.record_counts * is_usable
     bias_shares, clipped_name = np.zeros(len(weights)), ""
     for side, name in enumerate(pair_names):
-        shares = regression.measure_clipped_shares(side, scales[side], *terms)
+        shares = np.maximum(
+            regression.measure_clipped_shares(side, scales[side], *terms),
+            regression.bound_clipped_shares(side, scales[side]),
+        )
         # A cohort whose noisy quantiles miss the tail seems both precise and unclipped.
         mean_share = np.minimum(shares, 1) @ weights / max(weights.sum(), 1)
         squares = np.maximum(shares, mean_share) ** 2
@@ -243,11 +256,11 @@ def _count_contrasts(variable: Variable) -> int:
     return 1 if is_numeric(variable) else len(variable.levels) - 1
 
 
-def _note_omissions(effects: list[Effect], contrast_count: int, clipped_name: str) -> list[Effect]:
-    if clipped_name and not effects:
-        raise EffectRefusedError(wording.describe_clipping(clipped_name))
-    if clipped_name:
-        note = f"There is no estimate in units: {wording.describe_clipping(clipped_name)}."
+def _note_omissions(effects: list[Effect], contrast_count: int, clipped: Variable | None) -> list[Effect]:
+    if clipped and not effects:
+        raise EffectRefusedError(wording.describe_clipping(clipped))
+    if clipped:
+        note = f"There is no estimate in units: {wording.describe_clipping(clipped)}."
     elif 0 < len(effects) < contrast_count:
         note = f"Only {len(effects)} of the {contrast_count} contrasts, those of common levels, are shown."
     elif [effect.measure for effect in effects] == ["correlation"]:

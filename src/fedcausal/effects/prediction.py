@@ -190,8 +190,20 @@ def _predict_cohort(
     record_count = scales[0] ** 2 / site_model.mean_variance
     gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
     gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
+    model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
+    if model.estimand.measure == "slope" and (
+        distance := cohort.bound_suppressed_distance(family.response.variable)
+    ):
+        magnitudes = {
+            term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms
+        }
+        leverages = (
+            sum(abs(weight) * magnitudes[index] / scales[index] ** 2 for index, weight in entries)
+            for entries in contrasts
+        )
+        model_cohort = replace(model_cohort, tail_biases=tuple(float(distance * item) for item in leverages))
     return (
-        describe_cohort(cohort, design.tables, site_model, scales, contrasts),
+        model_cohort,
         variances[0],
         variances[1],
         gate_share,

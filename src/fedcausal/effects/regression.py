@@ -124,6 +124,31 @@ class Regression:
         # A covariance within its error has no meaningful shares.
         return np.abs(clipped) / np.hypot(covariances, MIN_SIGNAL_TO_NOISE * np.sqrt(variances))
 
+    def bound_clipped_shares(self, side: int, scale: Scale) -> Array:
+        """Return the most of the mean distance from a tied median that clipped values can hold.
+
+        If a share p of the records is at the clipping distance c, the mean square is at least p * c**2. That
+        needs no quantile. The result is 0 for a cohort whose quantiles resolve the tail.
+        """
+        if not isinstance(scale, NumericScale):
+            return np.zeros(len(self.moments.record_counts))
+        feature = self.moments.blocks[side].start
+        means = np.abs(self.moments.own_means[:, feature] - scale.tied_features)
+        squares = self.moments.own_variances[:, feature] + means**2
+        shares = squares / np.maximum(means * scale.clipping_distances, 1e-12)
+        return np.where(scale.clipping_distances > 0, shares.clip(0, 1), 0.0)
+
+    def bound_suppressed_biases(self, x: Term, x_scale: Scale, y_scale: NumericScale) -> Array:
+        """Return the most that the records of an ordinal outcome's suppressed levels can change a slope."""
+        max_distances = np.ones(len(x.variances))
+        if isinstance(x_scale, NumericScale):
+            max_distances = np.abs(x_scale.points).max(axis=1) * np.sqrt(x.variances)
+        return (
+            y_scale.suppressed_distances
+            * max_distances
+            / (x.variances * np.maximum(self.moments.record_counts, 1))
+        )
+
     def compute_bias_shares(self, x: Term, y: Term) -> Array:
         selection_shares = _SELECTION_BIAS_SHARE * self.moments.selection_shifts
         return _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares

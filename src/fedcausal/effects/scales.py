@@ -10,7 +10,12 @@ from numpy.typing import NDArray
 from fedcausal.effects.cohorts import MAX_MERGED_SHARE
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import is_numeric
-from fedcausal.effects.tails import extrapolate_variance
+from fedcausal.effects.tails import (
+    GATE_TO_NOISE,
+    bound_suppressed_distance,
+    extrapolate_variance,
+    has_unresolved_tail,
+)
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.marginal.answer import Marginal
@@ -24,9 +29,7 @@ _MIN_FITTED_TAIL_SHARE = 0.003
 # The ridge keeps a fit off directions that only the rounding of the features spans.
 _MIN_RIDGE = 1e-6
 # With many tied values, polynomials have little variance, and would fit the noise of the outer quantiles.
-_POLYNOMIAL_RIDGE = 1e-3
-# About the margin of the count gate, in deviations of the noise.
-_GATE_TO_NOISE = 7.0
+_POLYNOMIAL_RIDGE, _EXCLUDING_RIDGE = 1e-3, 1e6
 _DECAY_RATIOS = np.linspace(0, 1, 101)
 
 
@@ -60,6 +63,12 @@ class NumericScale(NamedTuple):
     extrapolated_shares: Array
     # For each cohort: the mean distance, in deviations, by which `calibrate_distribution` moved the records.
     calibration_distances: Array
+    # For each cohort: `bound_suppressed_distance`.
+    suppressed_distances: Array
+    # For each cohort with an unresolved tail, and otherwise 0: the first feature at the tied median, and its
+    # distance from there to where it is clipped.
+    tied_features: Array
+    clipping_distances: Array
 
 
 class LevelScale(NamedTuple):
@@ -100,14 +109,18 @@ def _build_numeric_scale(
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
     is_clipped, full_variances = np.zeros(values.shape, bool), np.zeros(len(cohorts))
     extrapolated_shares, feature_variances = np.zeros(len(cohorts)), np.ones(len(cohorts))
+    suppressed_distances, tied_features, clipping_distances = np.zeros((3, len(cohorts)))
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
-        marginal, feature_map, count_noise, *_ = cohort
+        marginal, feature_map, count_noise, record_count, min_record_count = cohort
         feature_variances[row] = feature_map.deviation**2
         if feature_map.grid is None:
             values[row] = trimmed_values[row] = codes = np.arange(point_count)
             weights[row] = _extrapolate_level_counts(cohort)
+            suppressed_distances[row] = bound_suppressed_distance(
+                marginal, record_count, count_noise, min_record_count
+            )
             released = np.flatnonzero(marginal.level_counts)
             clipped_variance, variance = np.cov(
                 [codes.clip(released[0], released[-1]), codes], aweights=weights[row]
@@ -132,9 +145,16 @@ def _build_numeric_scale(
             )
             # The outermost quantiles bound the fit, and a rare exposure can hold most values beyond them.
             is_clipped[row] |= np.minimum(_PROBABILITIES, 1 - _PROBABILITIES) < _MIN_FITTED_TAIL_SHARE
+            if has_unresolved_tail(marginal, count_noise):
+                tied_features[row] = first_feature[codes[len(codes) // 2]] / FEATURE_UNIT
+                clipping_distances[row] = np.ptp(first_feature) / FEATURE_UNIT / 2
         features[row] = _look_up_features(feature_map, codes, width)
     weights /= weights.sum(axis=1, keepdims=True)
     ridges = np.where(np.arange(width) > 0, _POLYNOMIAL_RIDGE, _MIN_RIDGE) * feature_variances[:, None, None]
+    # Where the quantiles do not resolve the tail, polynomials would fit only their noise.
+    ridges = np.where(
+        (clipping_distances > 0)[:, None, None] & (np.arange(width) > 0), _EXCLUDING_RIDGE, ridges
+    )
     coefficients = _fit_features(features, weights, trimmed_values[:, :, None], ridges)[1]
     fitted, values = (
         part - (part * weights).sum(axis=1, keepdims=True)
@@ -158,6 +178,9 @@ def _build_numeric_scale(
         tail_share=float(np.median(1 - (fitted_variances / full_variances)[is_held])),
         extrapolated_shares=extrapolated_shares,
         calibration_distances=np.zeros(len(cohorts)),
+        suppressed_distances=suppressed_distances,
+        tied_features=tied_features,
+        clipping_distances=clipping_distances,
     )
 
 
@@ -172,7 +195,7 @@ def _extrapolate_level_counts(cohort: CohortVariable) -> Array:
     least_count = counts[released].min()
     limits = (counts == 0) * least_count / counts[released[distances.argmin(axis=1)]]
     suppressed_count = cohort.record_count - marginal.observed_count - marginal.missing_count
-    margin = _GATE_TO_NOISE * max(cohort.count_noise, cohort.min_record_count)
+    margin = GATE_TO_NOISE * max(cohort.count_noise, cohort.min_record_count)
     gate_count = min(least_count, cohort.min_record_count + margin)
     limits *= max(gate_count, suppressed_count / max(limits.sum(), 1))
     candidates = limits * _DECAY_RATIOS[:, None] ** distances.min(axis=1)

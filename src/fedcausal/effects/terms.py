@@ -13,6 +13,8 @@ from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
 
 # A line in recorded units reaches this many times the distance from the median to the outer quantiles.
 _RANGE_RATIO = 1.5
+# Where the outer quantiles may omit a tail, they are at least this many times as far as the 1% or 99% one.
+_UNRESOLVED_TAIL_RATIO = 6.0
 _RANGE_PROBABILITIES = np.array([QUANTILE_PROBABILITIES[0], 0.5, QUANTILE_PROBABILITIES[-1]])
 _DEVIATION_PROBABILITIES = (np.arange(200) + 0.5) / 200
 # Polynomials up to this degree precede the products of two covariates.
@@ -40,6 +42,10 @@ def build_line(cohorts: Sequence[ReleasedCohort], variable: Variable) -> Feature
         return Levels(variable.name, tuple(map(float, range(len(variable.levels)))))
     marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
     lowest, medians, highest = np.transpose([item.get_quantiles(_RANGE_PROBABILITIES) for item in marginals])
+    for index, (cohort, item) in enumerate(zip(cohorts, marginals, strict=True)):
+        if cohort.has_unresolved_tail(variable.name):
+            low, high = medians[index] + _UNRESOLVED_TAIL_RATIO * (item.quantiles[[1, -2]] - medians[index])
+            lowest[index], highest[index] = min(lowest[index], low), max(highest[index], high)
     weights = [item.observed_count for item in marginals]
     below, above = _RANGE_RATIO * np.quantile(
         [medians - lowest, highest - medians], 0.75, axis=1, weights=weights, method="inverted_cdf"

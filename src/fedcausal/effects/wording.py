@@ -22,6 +22,10 @@ _SOURCE_SENTENCES: dict[EffectSource, str] = {
     "family": "From a regression of the search.",
     "moments": "From the sites' covariances.",
 }
+CONSTANT_RATE_NOTE = (
+    "It compares events per person-time, and so also reflects unequal follow-up if the hazard changes with "
+    "time; `effect --fit` gives the hazard ratio."
+)
 
 
 def choose_step(deviation: float) -> float:
@@ -36,6 +40,10 @@ def describe_correlation(x: Variable, y: Variable) -> str:
 
 def describe_difference(outcome: Variable) -> str:
     return f"Difference in {isolate_name(outcome.name)}{', in levels,' if outcome.levels else ''}"
+
+
+def describe_rate_ratio(outcome_name: str) -> str:
+    return f"Rate ratio of {isolate_name(outcome_name)}"
 
 
 def describe_level_outcome(measure: Measure, outcome: Variable, level: int, reference: int | None) -> str:
@@ -123,11 +131,12 @@ def describe_combination(
     return sentence
 
 
-def describe_clipping(name: str) -> str:
-    return (
-        f"most of the effect comes from extreme values of {isolate_name(name)}, which the sites clip; "
-        "an ordinal variable of a few wide ranges would keep them"
-    )
+def describe_clipping(variable: Variable) -> str:
+    name = isolate_name(variable.name)
+    remedy = "`effect --fit` uses a wider range"
+    if variable.levels:
+        remedy = "a few wide levels, or the type `count`, would keep them"
+    return f"most of the effect may come from extreme values of {name}, which the sites clip; {remedy}"
 
 
 def describe_fixed_selector(subgroup: Subgroup) -> str:

@@ -100,6 +100,7 @@ class Family(_Record, frozen=True):
     # Variables of `terms` that a record or a site may lack. All others define the complete cases.
     optional: Annotated[tuple[_Name, ...], Meta(max_length=2 * MAX_TERM_COUNT)] = ()
     # For the log link: the person-time that multiplies the fitted rate. It is not centered.
+    # A fit may have *time terms*: a Spline of the exposure's variable, not centered, with a coefficient of 0.
     exposure: Spline | None = None
 
     # The next four fields only divide the noise among the sums. Wrong values cost precision, not privacy.
@@ -124,6 +125,14 @@ class Family(_Record, frozen=True):
     def outcome_features(self) -> tuple[Feature, ...]:
         """Follow-up ends at an event, so the exposure is part of the outcome."""
         return (self.response, self.exposure) if self.exposure else (self.response,)
+
+    @property
+    def time_term_indices(self) -> list[int]:
+        """Their indices in the score vector."""
+        name = self.exposure and self.exposure.variable
+        return [
+            index for index, term in enumerate(self.terms, 1) if [item.variable for item in term] == [name]
+        ]
 
     @property
     def features(self) -> tuple[Feature, ...]:
@@ -234,8 +243,11 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
         _check_numbers("price.rho", (query.price.rho,), (1,), _MIN_PRICE)
         _check_numbers("price.floor_share", (query.price.floor_share,), (1,), _MIN_PRICE, 1)
     # The floor's argument for a filter holds for one family.
-    if any(family.filters for family in query.families) and (query.round, len(query.families)) != ("fit", 1):
-        raise InputError("`filters` needs a query of round 'fit' with one family")
+    if (query.round, len(query.families)) != ("fit", 1):
+        if any(family.filters for family in query.families):
+            raise InputError("`filters` needs a query of round 'fit' with one family")
+        if any(family.time_term_indices for family in query.families):
+            raise InputError("a term of the exposure's variable needs a query of round 'fit' with one family")
     max_sum_count = MAX_FIT_SUM_COUNT if query.round == "fit" else MAX_SUM_COUNT
     sizes = {
         "families": (len(query.families), MAX_FAMILY_COUNT),
@@ -270,9 +282,17 @@ def _validate_family(dictionary: Dictionary, family: Family) -> None:
     if len(family.terms) > MAX_TERM_COUNT:
         raise InputError(f"it has {len(family.terms)} terms; the limit is {MAX_TERM_COUNT}")
     outcome_names = {feature.variable for feature in family.outcome_features}
+    time_indices = family.time_term_indices
     for index, term in enumerate(family.terms):
         names = [feature.variable for feature in term]
-        if not 1 <= len(names) == len(set(names) - outcome_names) <= 2:
+        if index + 1 in time_indices:
+            has_coefficient = any(family.coefficients[index + 1 : index + 2])
+            if not isinstance(term[0], Spline) or term[0].period or has_coefficient or family.optional:
+                raise InputError(
+                    f"term {index} has the exposure's variable; expected a Spline without a period, "
+                    "a coefficient of 0, and an empty `optional`"
+                )
+        elif not 1 <= len(names) == len(set(names) - outcome_names) <= 2:
             raise InputError(f"term {index} has variables {names}; expected 1 or 2 distinct regressors")
     if unused := set(family.optional) - {feature.variable for term in family.terms for feature in term}:
         raise InputError(f"`optional` names {sorted(unused)}, which no term has")

@@ -241,6 +241,29 @@ class FeatureTables:
         return self._bases[name]
 
 
+def uncenter_table(table: FeatureTable) -> FeatureTable:
+    """Return the table of a time term: the feature before centering, described by its worst case.
+
+    The sums multiply it by the exposure, which is another function of the same variable. No change of that
+    variable moves the product by over twice the magnitude, and no cell gives it a mean above the magnitude.
+    """
+    values = table.center + table.unit * table.integers[:OUTSIDE_CODE]
+    size = float(np.abs(values).max())
+    integers = np.zeros(CODE_COUNT, np.int16)
+    integers[:OUTSIDE_CODE] = np.rint(values * (MAX_INTEGER / size))
+    integers[MISSING_CELL] = 0
+    return replace(
+        table,
+        integers=integers,
+        unit=size / MAX_INTEGER,
+        center=0.0,
+        deviation=size,
+        jump=2 * size * table.copy_factor,
+        max_mean=size,
+        max_offset=size,
+    )
+
+
 def _exclude_levels(marginal: Marginal, is_kept: NDArray[np.bool_]) -> Marginal:
     """Return the marginal in which the other levels are missing."""
     counts = marginal.level_counts * is_kept

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from fedcausal.numerics.arithmetic import compute_logarithm
 from fedcausal.protocol.family_queries import Family, FamilyQuery, Feature, Missing
-from fedcausal.queries.family.features import MAX_INTEGER, FeatureTable, FeatureTables
+from fedcausal.queries.family.features import MAX_INTEGER, FeatureTable, FeatureTables, uncenter_table
 
 # The product of two integer features is divided by this, so that it has their range.
 PRODUCT_DIVISOR = MAX_INTEGER + 1
@@ -171,8 +171,11 @@ def _build_terms(family: Family, tables: FeatureTables, offset: float) -> list[M
     coefficients = family.coefficients or (0.0,) * (1 + len(family.terms))
     weights = family.term_weights or (1.0,) * len(family.terms)
     terms = [ModelTerm(0, (), 1 / MAX_INTEGER, 1.0, 1.0, coefficients[0] + offset, _INTERCEPT_WEIGHT)]
+    time_indices = family.time_term_indices
     for index, features in enumerate(family.terms, 1):
         factors = tuple(table for feature in features if (table := tables.get_table(feature)))
+        if index in time_indices:
+            factors = tuple(map(uncenter_table, factors))
         if len(factors) == len(features):
             unit = math.prod(item.unit for item in factors) * (PRODUCT_DIVISOR if len(factors) == 2 else 1)
             deviation, jump = (

@@ -130,6 +130,7 @@ def _build_program(
     blocks, positions, term_count, block_count = [], [], 0, 0
     for record, model in zip(records, models, strict=True):
         size = len(model.terms)
+        _charge_time_terms(model, terms[term_count : term_count + size])
         local_blocks, local_positions = _plan_products(size)
         local_columns = np.concatenate(
             [
@@ -165,6 +166,19 @@ def _build_program(
         first_table_column,
     )
     return program, np.concatenate(positions, axis=1)
+
+
+def _charge_time_terms(model: Model, terms: NDArray[np.void]) -> None:
+    """Move the time terms' precisions to the intercept, so that no record's weight depends on its time.
+
+    The intercept's column holds the largest integer, so the kernel's norm is at least the record's own.
+    """
+    time_indices = model.family.time_term_indices
+    for position, term in enumerate(model.terms):
+        if term.index in time_indices:
+            for name in ("score_precision", "information_precision"):
+                terms[name][0] += terms[name][position]
+                terms[name][position] = 0
 
 
 def _describe_terms(
