@@ -82,7 +82,7 @@ class Site:
         self.marginal_answer, self.moment_answer = sites.get_answers(keys)
 
     def build_design(self, families, rho=RHO, max_cell_precision=MAX_CELL_PRECISION, **options):
-        price = Price(rho, 1.0) if any(family.filters for family in families) else None
+        price = Price(rho, 1.0) if any(item.filters or item.time_term_indices for item in families) else None
         query = build_family_query(families, "fit" if price else "families", price)
         validate_family_query(self.dictionary, query)
         names = self.dictionary.select_definitions(self.table.variable_names).names

@@ -1,0 +1,37 @@
+"""Hazard ratios where the baseline hazard changes with time, and the exposure shortens the follow-up."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fedcausal.effects.fit import run_fit
+from fedcausal.effects.fit_records import decode_fit, encode_fit
+from fedcausal.evidence.verification.fit_checks import check_fits
+from fedcausal.protocol.dictionary import FollowUp
+from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
+
+# Each inverts a cumulative baseline hazard.
+BASELINES = {
+    "constant": lambda hazards, rng: hazards,
+    "rising": lambda hazards, rng: np.sqrt(5 * hazards),
+    "high in the first month": lambda hazards, rng: np.interp(hazards, [0, 2, 5, 600], [0, 0.08, 5, 1000]),
+    "different at each site": lambda hazards, rng: hazards ** (1 / rng.uniform(0.5, 1.5)),
+}
+
+
+@pytest.mark.parametrize("name", BASELINES)
+def test_hazard_ratio_does_not_depend_on_the_baseline(name):
+    def draw_columns(rng):
+        age = rng.normal(size=ROW_COUNT)
+        drug = draw_binary(rng, 0.6 * age - 0.5)
+        years = rng.uniform(0, 6 / (1 + 2 * drug))
+        times = BASELINES[name](rng.exponential(12 / np.exp(0.5 * age + math.log(0.75) * drug)), rng)
+        return {"age": age, "drug": drug, "stroke": times < years, "years": np.minimum(times, years)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("stroke", "years", 5.0)])
+    fit = run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
+    check_estimate(fit.result.effects[0], math.log(0.75), max_error=0.05, max_margin=0.15)
+    assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
+    assert decode_fit(encode_fit(fit)) == fit
+    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
