@@ -11,6 +11,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
 | [answer-timing](answer-timing.md) | Keeping the time of an answer from showing a cohort's size |
 | [baseline](baseline.md) | Baseline |
+| [baseline-hazard](baseline-hazard.md) | A piecewise baseline hazard |
 | [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
 | [boot-gate](boot-gate.md) | The boot gate |
 | [certificates](certificates.md) | Certificates and clocks |
@@ -24,6 +25,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [coordinator-process-model](coordinator-process-model.md) | Where the coordinator computes |
 | [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
 | [decided-tests](decided-tests.md) | Finding a decided test by key |
+| [effect-tails](effect-tails.md) | Tails that a marginal invents, omits or suppresses |
 | [end-to-end-speed](end-to-end-speed.md) | End-to-end speed |
 | [epochs](epochs.md) | Epochs: five years of nightly graphs on one budget |
 | [evidence-bundles](evidence-bundles.md) | Evidence bundles, explanations and exports |

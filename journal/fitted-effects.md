@@ -84,7 +84,6 @@ The drug was adjacent to stroke and separated from cancer. With seed 201, the fi
 
 ## Not built
 
-- **A piecewise baseline hazard.** It needs a response that depends on the follow-up time. See [the bug](bugs/hazard-ratio-with-changing-baseline.md).
 - **A sandwich variance.** It needs a second matrix in each answer, at the cost of the information's precision. The dispersion and the variance between sites stand in for it.
 - **Ordinal and multinomial links.** Binary fits of each threshold or pair of levels estimate the same odds ratios without a new release, but each takes its own share of the allowance.
 - **Fits of outcomes that the count gate suppresses in the marginals.** At 0.1%, nearly all small studies are refused. Selecting sites by their events could bias the result, so this needs a gate of its own.

@@ -16,5 +16,5 @@ in the tests; limits of 5 and 8 give a covering interval, or only the correlatio
 Of five such exposures, three get no slope for a numeric outcome: ties give a small scale, so a site clips their extreme values. Only other features at the sites could keep those. Subtracting the limit in the export avoids it.
 An exposure that the covariates fix is now refused with that cause (`test_exposure_that_is_mostly_at_a_limit_is_refused_for_its_clipping` and the next test).
 
-**Open since release 0.8.0.** At a limit of 8, three of four seeds exceed the permitted error of 0.05, and one of their intervals misses: 0.11 (0.05 to 0.18) for a true 0.23.
-They are expected failures of `test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped`.
+**Third fix.** In release 0.8.0, a limit of 8 gave 0.11 (0.05 to 0.18) for a true 0.23. The clipped share is now [bounded from the moments](../effect-tails.md), and a fit gives the difference.
+The tests are `test_outcome_whose_values_above_the_detection_limit_are_mostly_clipped` and `test_fit_estimates_a_difference_above_a_detection_limit`.

@@ -18,7 +18,8 @@ Without the allowance for a covariate, 3 missed on two other seeds.
 It now starts at about the count gate, and an outcome gets only a correlation if its suppressed levels add 40% of its deviation.
 A version that ignored `--min-record-count` spread the tail too far, and gave 0.20 for a slope of 0.5.
 
-**Open.** If a few records lie on far levels, and the exposure acts on those, the difference is up to three times too small, and the interval misses. No answer locates those records.
+**Far levels.** If a few records lay on far levels, and the exposure acted on those, the difference was up to three times too small, and the interval missed. No answer locates those records.
 Two attempts failed. Dividing the allowance by the square of the remaining share doubled the intervals of geometric tails, and still missed. The share of the covariance that comes from the suppressed levels is smallest in just these cases.
+Every source now adds [the worst case](../effect-tails.md) to its interval.
 
-**Tests.** `test_ordinal_score_whose_tail_is_suppressed_is_covered`, and the last two, of which one is an expected failure, in `tests/effects/test_distributions.py`.
+**Tests.** `test_ordinal_score_whose_tail_is_suppressed_is_covered`, and the last two in `tests/effects/test_distributions.py` and in `tests/effects/test_tails.py`.

@@ -1,4 +1,4 @@
-# Noise can give a marginal a false tail: open
+# Noise can give a marginal a false tail
 
 Found while measuring the coverage of [effects](../fitted-effects.md).
 
@@ -6,6 +6,6 @@ Found while measuring the coverage of [effects](../fitted-effects.md).
 
 **Cause.** The noise of an empty bin can exceed the histogram's threshold of 4 standard deviations.
 
-**Why it stays.** A fix changes released bytes. Free effects leave such a cohort out.
+**Fix.** The released bytes stay. Effects [read the quantiles](../effect-tails.md) without such a tail, so the cohort keeps its estimate.
 
-**Test.** `test_noise_gives_no_false_tail` is an expected failure.
+**Tests.** `test_noise_gives_no_false_tail`, and the first two in `tests/effects/test_tails.py`.

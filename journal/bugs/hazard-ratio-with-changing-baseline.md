@@ -1,4 +1,4 @@
-# A hazard ratio is biased if the baseline hazard changes with time: open
+# A hazard ratio is biased if the baseline hazard changes with time
 
 Found while writing the tests of fitted effects, by a model.
 
@@ -6,6 +6,6 @@ Found while writing the tests of fitted effects, by a model.
 
 **Cause.** The fit is a Poisson model with the follow-up time as its exposure, so it takes the baseline hazard to be constant. Groups with different lengths of follow-up then average different parts of a falling hazard.
 
-**Why it stays.** A piecewise constant baseline needs each interval's event indicator, which is a product of the response and a function of time. The family query has no such response, and it needs its own argument for the noise floor.
+**Fix.** A fit estimates [a piecewise baseline](../baseline-hazard.md). The search's regression has a constant one, so its result is now called a rate ratio.
 
-**Test.** `test_hazard_ratio_allows_for_a_baseline_hazard_that_falls` in `tests/effects/test_measures.py`, an expected failure.
+**Tests.** `test_hazard_ratio_allows_for_a_baseline_hazard_that_falls` in `tests/effects/test_measures.py`, and `tests/effects/test_baseline_hazard.py`.

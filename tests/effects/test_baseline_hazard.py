@@ -33,5 +33,5 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
     fit = run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
     check_estimate(fit.result.effects[0], math.log(0.75), max_error=0.05, max_margin=0.15)
     assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
-    assert decode_fit(encode_fit(fit)) == fit
-    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
+    assert (stored := decode_fit(encode_fit(fit))) == fit
+    assert not check_fits([encode_fit(stored)], study.roster, study.sites, ()).problems

@@ -1,7 +1,7 @@
 """A cohort's piecewise constant baseline hazard, which the rounds of a fit estimate with the coefficients.
 
 The family's exposure is the cumulative baseline hazard u(T), scaled to end at 1, so its residual
-`event - fitted` is the martingale residual. Its *time terms* h are polynomials of u(T), with coefficients of 0.
+`event - fitted` is the martingale residual. Its *time terms* h are polynomials of u(T).
 
 Adding `step * g(u)` to the log hazard has the score `event * g(u) - fitted * mean(g)`, where `mean` is over 0
 to u. The mean of a polynomial is a polynomial of the same degree. So the site's sums over h determine the
@@ -92,9 +92,10 @@ def convert_equations(
     values, means = np.eye(size), np.eye(size)
     values[np.ix_(indices, indices)] = directions
     means[np.ix_(indices, indices)] = np.linalg.lstsq(terms, node_weights / 2 @ node_values)[0].T
-    scores = values @ equations.scores + (values - means) @ equations.information[0]
+    differences = np.asarray(values - means, np.float64)
+    scores = values @ equations.scores + differences @ equations.information[0]
     score_variances = _propagate_variances(values, equations.score_variances)
-    score_variances += _propagate_variances(values - means, equations.information_variances[0])
+    score_variances += _propagate_variances(differences, equations.information_variances[0])
     information = means @ equations.information @ means.T
     variances = _propagate_variances(means, _propagate_variances(means, equations.information_variances).T)
 

@@ -1,0 +1,40 @@
+# A piecewise baseline hazard
+
+## Problem
+
+A hazard ratio came from a Poisson model with a constant baseline. Where treated patients are followed for half as long, a Weibull shape of 0.6 moved its logarithm by 0.25, at a margin of 0.023.
+A hazard that is 40 times higher in the first month moved it by up to 1.09. A fix must keep the bytes of every earlier query, and a record's weight must not depend on its time, which is part of the outcome.
+
+## Design
+
+The exposure of a family is any spline of the time, so it can be the cumulative baseline hazard u(T). What was missing is a way to estimate u.
+A fit may now have *time terms*: splines of the exposure's own variable, with coefficients of 0. `effects/baseline_hazard.py` makes them polynomials of u(T), because the integral of such a polynomial over the hazard is again one.
+The site's ordinary scores and information then give the likelihood's scores for the log hazard, and the baseline becomes part of the same Newton step. Its error enters the interval like that of any covariate.
+
+| Concern | Treatment at the site |
+|---|---|
+| Sensitivity | The kernel is unchanged. A time term's precision moves to the intercept, whose column holds the largest integer, so the norm is an upper bound and the weight ignores the time |
+| Noise floor | The term is not centered. Its jump is twice its magnitude, which covers its product with the exposure, and its mean counts against every cell |
+| Count gate | The sums cover the family's complete cases, as before. Like any spline, a term can cover few records, and the floor protects those |
+
+## Options
+
+Each cell is the mean error of the log hazard ratio, then the mean margin, at 4 sites of 250,000 records on seeds 1 to 3, 6 or 9. "Spike" is the high first month. The treated are followed for a half, or for a fifth, of the time.
+
+| Option | Constant, half | Weibull 0.6, half | Weibull 2, half | Spike, half | Spike, fifth |
+|---|---|---|---|---|---|
+| Release 0.8.0 | 0.007, 0.026 | 0.249, 0.023 | -0.574, 0.039 | 0.363, 0.025 | 1.033, 0.024 |
+| Degree 2 | 0.005, 0.027 | -0.004, 0.027 | 0.003, 0.053 | -0.064, 0.016 | -0.183, 0.017 |
+| Degree 4 | 0.000, 0.026 | -0.006, 0.026 | 0.012, 0.053 | 0.002, 0.020 | -0.048, 0.022 |
+| Degree 6 | 0.005, 0.030 | 0.002, 0.037 | -0.012, 0.065 | 0.001, 0.020 | -0.013, 0.021 |
+| Degree 6, with the terms' own information predicted | 0.005, 0.032 | -0.034, 0.085 | -0.024, 0.067 | -0.020, 0.042 | -0.028, 0.048 |
+| **From 2 to 6, while the highest two have large steps** | 0.004, 0.028 | 0.003, 0.033 | 0.007, 0.048 | 0.004, 0.020 | -0.010, 0.035 |
+
+A fixed degree of 6 failed where events are fewer. At 8 sites of 200,000 records and a constant hazard, its intervals were 2.7 to 6 times as wide as without noise, where release 0.8.0 had 1.7.
+The terms share one floor, and their noise made the baseline jagged. Halving their `term_weights` did not help. The chosen rule has 1.5 to 2.9 on 12 studies, with a median of 2.0.
+
+Two designs were rejected on paper. A term of log time with a free coefficient (Aitkin and Clayton, 1980) makes the weights depend on the outcome. A separate round for the baseline has no covariance with the coefficients.
+
+## The search's regressions
+
+They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.
