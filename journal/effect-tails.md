@@ -31,3 +31,5 @@ The moments cannot give the difference: over half of it lies beyond the clipping
 A site counts a suppressed level as the nearest released one, in the moments, in the search and in a fit. Cohorts that differ only in where those records lie have the same answers, so no estimator can locate them.
 [Earlier attempts](bugs/effect-of-suppressed-ordinal-tail.md) assumed a decay. The interval now adds the worst case: the suppressed count, plus its noise, fills the farthest levels up to the count gate, at the exposure's largest leverage.
 Fits and the search's regressions had no allowance at all. One suppressed neighbouring level at 100,000 records still leaves a margin under 0.04 on a difference of 0.5.
+
+An exposure with 0.3% of its records on far levels had a slope that was 9% too large, at a margin of 2%, in 9 of 9 fits. A fit now leaves out suppressed levels that could change the slope by 2%, and the moments allow for them.

@@ -10,7 +10,7 @@ from fedcausal.effects.results import EffectRefusedError
 from fedcausal.effects.tails import remove_false_tails
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.marginal.answer import Marginal
-from tests.support.effect_studies import check_estimate, create_study
+from tests.support.effect_studies import check_effect, check_estimate, create_study
 
 NORMAL_QUANTILES = np.array([-3.09, -2.33, -1.64, -0.99, -0.52, 0, 0.52, 0.99, 1.64, 2.33, 3.09])
 NORMAL = Marginal(Variable("lab", "continuous"), 60_000, 0, np.empty(0, np.int64), 0, NORMAL_QUANTILES)
@@ -65,6 +65,18 @@ def test_adjusted_difference_allows_for_far_suppressed_levels():
     [effect] = study.fit_effects("frail", "days", ["male"])
     assert effect.combined.lower < expected < effect.combined.upper < math.inf
     check_free_effect(study, "frail", "days", ["male"], expected)
+
+
+def test_slope_of_an_exposure_allows_for_far_suppressed_levels():
+    def draw_columns(rng):
+        days = np.where(
+            rng.random(100_000) < 0.003, rng.integers(6, 31, 100_000), rng.binomial(4, 0.4, 100_000)
+        )
+        return {"days": days, "cost": rng.normal(0.5 * days, 3)}
+
+    study = create_study(draw_columns, discrete_type="ordinal")
+    check_effect(study.estimate_effects("days", "cost")[-1], 0.5, max_error=0.06, max_margin=0.2)
+    check_estimate(study.fit_effects("days", "cost")[0], 0.5, max_error=0.02, max_margin=0.04)
 
 
 def test_suppressed_neighbouring_level_hardly_widens_a_difference():

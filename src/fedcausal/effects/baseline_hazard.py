@@ -89,10 +89,11 @@ def convert_equations(
     terms = _evaluate_terms(_MIDPOINTS, degree)
     node_values = _evaluate_terms(np.outer(_MIDPOINTS, (nodes + 1) / 2), degree) @ directions.T
     # The rows express each direction, and its mean, in the site's terms.
-    values, means = np.eye(size), np.eye(size)
+    values: Array = np.eye(size)
+    means = values.copy()
     values[np.ix_(indices, indices)] = directions
     means[np.ix_(indices, indices)] = np.linalg.lstsq(terms, node_weights / 2 @ node_values)[0].T
-    differences = np.asarray(values - means, np.float64)
+    differences: Array = np.subtract(values, means)
     scores = values @ equations.scores + differences @ equations.information[0]
     score_variances = _propagate_variances(values, equations.score_variances)
     score_variances += _propagate_variances(differences, equations.information_variances[0])
@@ -103,7 +104,8 @@ def convert_equations(
     first, second = np.triu_indices(len(indices))
     rows, columns, is_inner = np.take(indices, first), np.take(indices, second), first > 0
     mean_products = node_weights / 2 @ (node_values[:, :, first] * node_values[:, :, second])
-    weights = np.linalg.lstsq(terms[:, first] * terms[:, second], mean_products[:, is_inner], 1e-9)[0].T
+    products = terms[:, first] * terms[:, second]
+    weights = np.asarray(np.linalg.lstsq(products, mean_products[:, is_inner], 1e-9)[0].T, np.float64)
     for matrix, entries in (
         (information, weights @ equations.information[rows, columns]),
         (variances, _propagate_variances(weights, equations.information_variances[rows, columns])),

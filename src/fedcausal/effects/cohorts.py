@@ -13,7 +13,12 @@ from fedcausal.effects.baseline_hazard import TIME_PROBABILITIES
 from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.results import AbsentSite
-from fedcausal.effects.tails import bound_suppressed_distance, has_unresolved_tail, remove_false_tails
+from fedcausal.effects.tails import (
+    bound_slope_error,
+    bound_suppressed_distance,
+    has_unresolved_tail,
+    remove_false_tails,
+)
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.dictionary import Dictionary, Subgroup
 from fedcausal.protocol.encoding import Arrays
@@ -58,9 +63,13 @@ class ReleasedCohort:
     def has_merged_levels(self, name: str) -> bool:
         """Return whether the levels that the count gate suppresses hold a notable share of the records.
 
-        A site gives those records the features of a released level.
+        A site gives those records the features of a released level. On far ordinal levels, a few suffice.
         """
         marginal = self.get_marginal(name)
+        if marginal.variable.type == "ordinal" and (
+            bound_slope_error(marginal, self.bound_suppressed_distance(name)) > MAX_MERGED_SHARE
+        ):
+            return True
         counts = marginal.level_counts
         merged_count = self.cohort.noisy_record_count - marginal.observed_count - marginal.missing_count
         noise = self.count_noise * math.sqrt(np.count_nonzero(counts) + 2)

@@ -20,6 +20,8 @@ _TAIL_BIAS_RATIO = 1.5
 _SELECTION_BIAS_SHARE = 0.3
 # Added times either end's `extrapolated_shares`. Decaying tails gave errors of up to 0.6.
 _EXTRAPOLATED_END_BIAS_SHARE = 0.75
+# Limits the allowance for an exposure's few far levels. With more of them, the previous one is larger.
+_MAX_FAR_LEVEL_BIAS_SHARE = 0.3
 
 
 class Term(NamedTuple):
@@ -54,7 +56,10 @@ class Regression:
         residual_share: Array | float
         if isinstance(scale, NumericScale):
             coefficients[:, block] = scale.coefficients
-            residual_share = scale.residual_share + _EXTRAPOLATED_END_BIAS_SHARE * scale.extrapolated_shares
+            residual_share = scale.residual_share + np.maximum(
+                _EXTRAPOLATED_END_BIAS_SHARE * scale.extrapolated_shares,
+                scale.max_slope_errors.clip(0, _MAX_FAR_LEVEL_BIAS_SHARE) * (side == EXPOSURE),
+            )
             tail_share = scale.tail_share
         else:
             coefficients[:, block] = _isolate_level(self._inverses[side], scale, level)

@@ -12,6 +12,7 @@ from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import is_numeric
 from fedcausal.effects.tails import (
     GATE_TO_NOISE,
+    bound_slope_error,
     bound_suppressed_distance,
     extrapolate_variance,
     has_unresolved_tail,
@@ -63,8 +64,9 @@ class NumericScale(NamedTuple):
     extrapolated_shares: Array
     # For each cohort: the mean distance, in deviations, by which `calibrate_distribution` moved the records.
     calibration_distances: Array
-    # For each cohort: `bound_suppressed_distance`.
+    # For each cohort: `bound_suppressed_distance` and `bound_slope_error`.
     suppressed_distances: Array
+    max_slope_errors: Array
     # For each cohort with an unresolved tail, and otherwise 0: the first feature at the tied median, and its
     # distance from there to where it is clipped.
     tied_features: Array
@@ -109,7 +111,7 @@ def _build_numeric_scale(
     weights, features = np.ones_like(values), np.zeros((len(cohorts), point_count, width))
     is_clipped, full_variances = np.zeros(values.shape, bool), np.zeros(len(cohorts))
     extrapolated_shares, feature_variances = np.zeros(len(cohorts)), np.ones(len(cohorts))
-    suppressed_distances, tied_features, clipping_distances = np.zeros((3, len(cohorts)))
+    suppressed_distances, max_slope_errors, tied_features, clipping_distances = np.zeros((4, len(cohorts)))
     for row, cohort in enumerate(cohorts):
         if cohort is None:
             continue
@@ -121,6 +123,7 @@ def _build_numeric_scale(
             suppressed_distances[row] = bound_suppressed_distance(
                 marginal, record_count, count_noise, min_record_count
             )
+            max_slope_errors[row] = bound_slope_error(marginal, suppressed_distances[row])
             released = np.flatnonzero(marginal.level_counts)
             clipped_variance, variance = np.cov(
                 [codes.clip(released[0], released[-1]), codes], aweights=weights[row]
@@ -179,6 +182,7 @@ def _build_numeric_scale(
         extrapolated_shares=extrapolated_shares,
         calibration_distances=np.zeros(len(cohorts)),
         suppressed_distances=suppressed_distances,
+        max_slope_errors=max_slope_errors,
         tied_features=tied_features,
         clipping_distances=clipping_distances,
     )

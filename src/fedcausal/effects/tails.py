@@ -69,9 +69,21 @@ def has_unresolved_tail(marginal: Marginal, count_noise: float) -> bool:
     if marginal.variable.is_discrete or not has_tied_median(marginal.quantiles):
         return False
     distances = np.abs(marginal.quantiles - marginal.quantiles[MEDIAN_INDEX])
-    tied_share = np.ptp(QUANTILE_PROBABILITIES[distances <= _MAX_TIED_DISTANCE * distances.max()])
-    other_count = (1 - tied_share) * (marginal.observed_count - marginal.zero_count)
+    is_tied = distances <= _MAX_TIED_DISTANCE * distances.max()
+    # On each side, the tie ends between two quantiles. This takes the geometric mean of their tails.
+    tails = np.sqrt(QUANTILE_PROBABILITIES * np.append(0, QUANTILE_PROBABILITIES[:-1]))
+    other_share = tails[is_tied.argmax()] + tails[is_tied[::-1].argmax()]
+    other_count = other_share * (marginal.observed_count - marginal.zero_count)
     return bool(other_count < _RESOLVED_TAIL_TO_NOISE * count_noise)
+
+
+def bound_slope_error(marginal: Marginal, suppressed_distance: float) -> float:
+    """Return the most of a slope per level that comes from moving the records of suppressed levels."""
+    if not suppressed_distance:
+        return 0.0
+    counts = marginal.level_counts
+    offsets = np.arange(len(counts)) - np.average(np.arange(len(counts)), weights=counts)
+    return float(suppressed_distance * np.abs(offsets[counts > 0]).max() / max(counts @ offsets**2, 1.0))
 
 
 def bound_suppressed_distance(
