@@ -1,7 +1,7 @@
 """The share of a replica's read throughput that the audit trail takes, and the trail's size.
 
 Three replica processes run with and without the trail, alternately. One follower serves all reads.
-Usage: python -m benchmarks.audit_overhead [--seconds 4] [--repeats 5]
+Usage: python -m benchmarks.audit_overhead [--seconds 2] [--repeats 15]
 """
 
 import argparse
@@ -70,8 +70,8 @@ async def count_reads(url: httpx.URL, context: ssl.SSLContext, authorization: st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=4.0)
-    parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--seconds", type=float, default=2.0)
+    parser.add_argument("--repeats", type=int, default=15)
     arguments = parser.parse_args()
     os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
     with contextlib.ExitStack() as stack:
@@ -98,7 +98,7 @@ def main() -> None:
         for is_audited in [False, True] * arguments.repeats:
             os.kill(follower.get_pid(), signal.SIGUSR2 if is_audited else signal.SIGUSR1)
             # The peers copy the previous run's last blocks.
-            time.sleep(1.0)
+            time.sleep(0.6)
             read_count = asyncio.run(count_reads(*target, arguments.seconds))
             rates[is_audited].append(read_count / arguments.seconds)
             audited_count += is_audited * read_count
@@ -112,6 +112,7 @@ def main() -> None:
             "with" if is_audited else "without", "the trail, reads/s:", *(f"{value:.0f}" for value in values)
         )
     print(f"cost of the medians: {1 - statistics.median(rates[True]) / statistics.median(rates[False]):.1%}")
+    print(f"cost of the means: {1 - sum(rates[True]) / sum(rates[False]):.1%}")
     print(f"bytes for each read: {byte_count / audited_count:.1f}")
 
 

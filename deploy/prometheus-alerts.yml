@@ -26,6 +26,9 @@ groups:
         expr: fedcausal_certificate_expiry_time_seconds{certificate="web"} - time() < 14 * 86400
         for: 1h
         annotations: {summary: "The web certificate of {{ $labels.instance }} expires within 14 days. Replace its files."}
+      - alert: FedcausalTokenExpiring
+        expr: min by (role) (fedcausal_token_expiry_time_seconds) - time() < 7 * 86400
+        annotations: {summary: "A token with the role {{ $labels.role }} expires within 7 days. Run `fedcausal cluster identities`."}
       - alert: FedcausalSearchPaused
         expr: max(fedcausal_searches{state="paused"}) > 0
         for: 30m

@@ -73,6 +73,14 @@ def test_trail_names_reads_writes_and_refusals_and_holds_no_secret(cluster):
     assert lines[2].startswith("1 records since") and lines[2].endswith("are intact.")
 
 
+def test_record_names_the_graph_that_latest_meant(cluster, create_site):
+    create_site().start()
+    cluster.wait_for_graph(search_id := cluster.submit_search(max_depth=0))
+    api.GET_EVIDENCE_BUNDLE.call(cluster.analyst, timeout=120, search_id="latest")
+    (record,) = run_audit(cluster, "--json", "--path=evidence.zip").decode_json()["records"]
+    assert (record["identity"], record["detail"]) == ("analyst", f"latest={search_id}")
+
+
 @pytest.mark.parametrize("option", ["--since=yesterday", "--since=0d", "--since=", "--until=2001-01-01"])
 def test_invalid_time_is_refused(cluster, option):
     result = run_audit(cluster, option)
@@ -176,8 +184,10 @@ def test_quota_deletes_the_oldest_reads_and_no_change(tmp_path):
         peer_page = await trail.read_page(BlockRequest())
         await trail.enforce_quotas()
         await trail.add_page("replica-2", peer_page)
-        copy = await read_copy(trail)
-        await trail.close()
+        new_trail = AuditTrail(tmp_path / "new", "replica-3", 20_000, list)
+        await new_trail.add_page("replica-1", await trail.read_page(BlockRequest()))
+        copy = await read_copy(new_trail)
+        await asyncio.gather(trail.close(), new_trail.close())
         return copy
 
     copy = asyncio.run(fill_quota())

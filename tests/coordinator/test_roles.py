@@ -164,6 +164,7 @@ def test_token_expires_and_a_rotation_repeats_its_lifetime(cluster, tmp_path):
     assert run_operator_command(cluster, "rotate", name, "-o", path).exit_code == 0
     identity = api.GET_IDENTITY.call(cluster.connect(read_credential(path)))
     assert identity.expires_at == pytest.approx(time.time() + 90 * 86400, abs=600)
+    assert b'fedcausal_token_expiry_time_seconds{role="viewer"}' in api.GET_METRICS.call(cluster.admin)
 
     assert run_operator_command(cluster, "rotate", name, "-o", path, "--expires=1s").exit_code == 0
     expires_at = get_identity_status(cluster, name).expires_at

@@ -17,8 +17,10 @@ from tests.support.manual import PAGES, Terminal, list_blocks, list_commands, re
 
 TESTED_PAGES = {
     "README.md",
+    "docs/access.md",
     "docs/analysts.md",
     "docs/api.md",
+    "docs/audit.md",
     "docs/effects.md",
     "docs/evidence.md",
     "docs/local-runs.md",
@@ -151,6 +153,8 @@ def test_deployment_from_operator_to_regulator(tmp_path):
             run_analyst_pages(tmp_path)
             (tmp_path / "analyst" / "results" / "keys.txt").write_text("".join(fingerprints))
             assert "VERIFIED" in Terminal(tmp_path / "analyst" / "results").run_page("docs/evidence.md")
+            assert "regulator" in operator.run_page("docs/access.md")
+            assert "evidence.zip" in operator.run_page("docs/audit.md")
 
         def copy_disks(source_name, target_name):
             for number in (1, 2, 3):

@@ -78,6 +78,24 @@ def test_command_shows_the_price_and_charges_it_once(client, tmp_path):
     assert "Fitted models" in (tmp_path / "dossier.html").read_text()
 
 
+def test_site_ledger_names_the_search_or_fit_of_each_charge_and_its_submitter(cluster, client):
+    client.estimate_effects("drug", "stroke", GIVEN, fit=True, share=0.2)
+    first_search_id, directory = client.list_searches()[-1].search_id, cluster.sites["site0"].directory
+    fit_ids = {fit.fit_id for fit in client.list_fits()}
+    entries = run_command("site", "ledger", directory, "--json").decode_json()["entries"]
+    lines = run_command("site", "ledger", directory, "--detail").stdout.splitlines()[2:-1]
+    kinds = set()
+    for entry, line in zip(entries, lines, strict=True):
+        if entry["answer_counts"].keys() <= {"size", "schedule"}:
+            assert entry["requester"] is None and "the site's own offer" in line
+            continue
+        kind, request_id, submitted_by = entry["requester"].values()
+        assert request_id in (fit_ids if "fit" in entry["answer_counts"] else {first_search_id})
+        assert line.split()[-3:] == [kind, request_id, "analyst"] and submitted_by == "analyst"
+        kinds.add(kind)
+    assert kinds == {"search", "fit"}
+
+
 def test_fit_beyond_the_allowance_is_refused_without_a_charge(client):
     client.estimate_effects("age", "pressure", ["diabetes"], fit=True, share=0.05)
     spending = get_spending(client)

@@ -124,3 +124,15 @@ def test_trail_matches_the_clients_record_under_replica_faults(create_deployment
     }
     assert expected <= recorded.keys()
     assert {key[0] for key in expected} == set(urls.values()) and {key[-1] for key in expected} == {200, 404}
+
+
+def test_restore_continues_the_trail_of_the_backup(create_deployment):
+    deployment = create_deployment(replica_count=1)
+    deployment.start_replicas()
+    for offset in (1, 2):
+        api.LIST_SEARCHES.call(deployment.connect(), api.SearchListRequest(offset=offset))
+        deployment.run_operator_command("backup", deployment.directory / "backup")
+    deployment.restore_backup(deployment.directory / "backup")
+    options = "--json", "--identity=analyst", "-c", deployment.admin_path
+    records = json.loads(run_fedcausal("cluster", "audit", *options).stdout)["records"]
+    assert [record["detail"] for record in records] == ["offset=1", "offset=2"]

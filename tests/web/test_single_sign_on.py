@@ -193,6 +193,8 @@ def test_session_outlasts_the_replica_that_started_it_until_it_is_revoked(instit
     with sign_in(institution, "bob", leader.name) as page:
         token = read_token(page)
         assert list_statuses(institution, token, "PUT", "/v1/searches/second", json={}) == {403}
+        page.get_by_role("navigation").get_by_role("link", name="Searches").click()
+        expect(page.get_by_text("The role viewer cannot submit a search.")).to_be_visible(timeout=TIMEOUT_MS)
         leader.kill()
         try:
             expect(page.get_by_text("so the page uses another")).to_be_visible(timeout=TIMEOUT_MS)

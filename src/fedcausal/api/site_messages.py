@@ -358,6 +358,16 @@ class Charge(msgspec.Struct, frozen=True, array_like=True):
     floor_share: _Cost = 0.0
 
 
+class Requester(msgspec.Struct, frozen=True):
+    """Who first asked for a batch, as the leader states it."""
+
+    kind: Literal["search", "fit"]
+    # Of the search or fit.
+    request_id: _Identifier
+    # An identity, or "schedule:NAME" followed by the identity that set the schedule.
+    submitted_by: Annotated[str, Meta(max_length=400)]
+
+
 class LedgerEntry(msgspec.Struct, frozen=True):
     site: _Identifier
     # The first entry has number 1, and "" as `previous_digest`.
@@ -375,6 +385,8 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     reservation: Reservation | None = None
     # Only in version 2, whose charged cohort is a pool: the frozen cohorts that each pay the charges.
     member_ids: Annotated[tuple[_Identifier, ...], Meta(max_length=MAX_COHORT_COUNT)] = ()
+    # Unset if the site charged for its own offer, and before release 0.9.0.
+    requester: Requester | msgspec.UnsetType = msgspec.UNSET
 
 
 class SignedLedgerEntry(msgspec.Struct, frozen=True):
@@ -448,6 +460,8 @@ class WorkBatch(msgspec.Struct, frozen=True):
     queries: Annotated[tuple[Query, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)]
     # The leader's ANSWER_CODE_VERSION. A site of another version refuses the batch without a charge.
     answer_code_version: int = 1
+    # For the site's ledger.
+    requester: Requester | None = None
 
 
 class WorkUpdate(msgspec.Struct, frozen=True):

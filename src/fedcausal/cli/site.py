@@ -104,6 +104,9 @@ def show_ledger(
     fingerprint: Annotated[
         bool, typer.Option("--fingerprint", help="Print only the line for `verify --trusted-keys`.")
     ] = False,
+    is_detailed: Annotated[
+        bool, typer.Option("--detail", help="Also name each charge's search or fit, and its submitter.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Show every charge, and the privacy budget that has been spent."""
@@ -127,7 +130,7 @@ def show_ledger(
     elif as_json:
         print_json(build_ledger_report(site_directory))
     else:
-        site_output.print_ledger(report := build_ledger_report(site_directory))
+        site_output.print_ledger(report := build_ledger_report(site_directory), is_detailed)
         for warning in report.warnings:
             print_warning(warning)
 

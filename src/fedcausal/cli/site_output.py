@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from fedcausal.site.lifecycle.history import History
     from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig
     from fedcausal.site.publication.preview import CohortPreview, VariablePreview
-    from fedcausal.site.reports import LedgerReport
+    from fedcausal.site.reports import EntrySummary, LedgerReport
     from fedcausal.site.storage.directory import SiteDirectory
 
 TOO_FEW_RECORDS_WARNING = "the cohort has too few records to pass the count gate, so it would release nothing"
@@ -301,11 +301,27 @@ def print_decisions(history: "History") -> None:
         print_line("The site is withdrawn.")
 
 
-def print_ledger(report: "LedgerReport") -> None:
+def _describe_requester(entry: "EntrySummary") -> tuple[str, str]:
+    if requester := entry.requester:
+        return f"{requester.kind} {requester.request_id}", requester.submitted_by
+    is_own = entry.answer_counts.keys() <= {"size", "schedule"}
+    return ("the site's own offer", "the site") if is_own else ("not recorded", "not recorded")
+
+
+def print_ledger(report: "LedgerReport", is_detailed: bool = False) -> None:
     print_line(f"Site {report.site}, key fingerprint {report.key_fingerprint}")
     if report.entries:
         print_table(
-            ("Entry", "Time", "Snapshot", "Cohort", "Answers", "rho", "Total"),
+            (
+                "Entry",
+                "Time",
+                "Snapshot",
+                "Cohort",
+                "Answers",
+                "rho",
+                "Total",
+                *(("Charged for", "Submitter") if is_detailed else ()),
+            ),
             (
                 (
                     entry.sequence_number,
@@ -315,6 +331,7 @@ def print_ledger(report: "LedgerReport") -> None:
                     ", ".join(f"{count} {name}" for name, count in entry.answer_counts.items()),
                     f"{entry.rho:.4g}",
                     f"{entry.spent_rho:.4g}",
+                    *(_describe_requester(entry) if is_detailed else ()),
                 )
                 for entry in report.entries
             ),

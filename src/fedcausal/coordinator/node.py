@@ -10,6 +10,7 @@ from pathlib import Path
 import httpx
 
 from fedcausal.api.bundle_signing import create_bundle_key
+from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.position_signer import PositionSigner
@@ -74,7 +75,7 @@ class Node:
         )
         # Outside the data directory, which an operator may empty.
         self.audit_trail = AuditTrail(
-            directory / "audit",
+            directory / AUDIT_DIRECTORY_NAME,
             self.settings.replica_id,
             shutil.disk_usage(directory).total,
             lambda: self.store.state.audited_writes,

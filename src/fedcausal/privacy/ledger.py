@@ -9,6 +9,7 @@ from collections.abc import Generator, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import asdict
 
 from fedcausal.api import site_messages as messages
@@ -120,7 +121,12 @@ class LedgerChain:
     def get_spending(self) -> Spending:
         return Spending(get_charged_rho(compose_charges(self.charges).rho))
 
-    def build_entry(self, charges: Sequence[Charge], commitments: Mapping[str, bytes]) -> SignedLedgerEntry:
+    def build_entry(
+        self,
+        charges: Sequence[Charge],
+        commitments: Mapping[str, bytes],
+        requester: messages.Requester | None = None,
+    ) -> SignedLedgerEntry:
         """Return a signed successor of the head. The chain is not changed.
 
         `charges` share one snapshot index and reservation. `commitments` has their answers', by query id.
@@ -146,6 +152,7 @@ class LedgerChain:
             ),
             spent_rho=get_charged_rho(compose_charges([*self.charges, *charges]).rho),
             reservation=reservation,
+            requester=requester or UNSET,
         )
         content = encode_message(entry)
         signature = sign_content(self._signing_key, encode_signed_entry(content))

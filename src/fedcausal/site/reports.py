@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedcausal.api.site_messages import SignedLedgerEntry
+from fedcausal.api.site_messages import Requester, SignedLedgerEntry
 from fedcausal.privacy.ledger import LedgerChain, LedgerError, read_entries
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.endorsement import Revocations
@@ -39,6 +39,8 @@ class EntrySummary(msgspec.Struct, frozen=True):
     rho: float
     # The most that any one patient had been charged after this entry.
     spent_rho: float
+    # None if the site charged for its own offer, or if it or the coordinator ran a release before 0.9.0.
+    requester: Requester | None = None
 
 
 class LedgerReport(msgspec.Struct, frozen=True):
@@ -126,6 +128,7 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
                 answer_counts=dict(Counter(charge.purpose for charge in entry.charges)),
                 rho=math.fsum(charge.rho for charge in entry.charges),
                 spent_rho=chain.get_spending().rho,
+                requester=entry.requester or None,
             )
         )
     spending, options = chain.get_spending(), config.approval.options if config.approval else BudgetOptions()

@@ -14,6 +14,7 @@ from fedcausal.protocol.files import create_directory
 
 logger = logging.getLogger(__name__)
 
+AUDIT_DIRECTORY_NAME = "audit"
 # Refusals are kept this long even over their quota, so that no flood displaces earlier ones.
 MIN_REFUSAL_RETENTION = 731 * 86400.0
 _PAGE_BYTES = 1 << 20
@@ -34,8 +35,15 @@ CREATE TABLE IF NOT EXISTS blocks (
 );
 CREATE INDEX IF NOT EXISTS blocks_by_time ON blocks (sealed_at);
 CREATE INDEX IF NOT EXISTS blocks_by_category ON blocks (category, sealed_at);
-CREATE TABLE IF NOT EXISTS categories (name TEXT PRIMARY KEY, byte_count INTEGER, deleted_until REAL);
-INSERT OR IGNORE INTO categories VALUES ('change', 0, 0), ('access', 0, 0), ('refusal', 0, 0);
+CREATE TABLE IF NOT EXISTS categories (
+    name TEXT PRIMARY KEY,
+    byte_count INTEGER NOT NULL DEFAULT 0,
+    -- By this replica, which stores no older block again.
+    deleted_until REAL NOT NULL DEFAULT 0,
+    -- By the replicas that it has copied from. It explains the blocks that it never received.
+    peer_deleted_until REAL NOT NULL DEFAULT 0
+);
+INSERT OR IGNORE INTO categories (name) VALUES ('change'), ('access'), ('refusal');
 CREATE TRIGGER IF NOT EXISTS count_insertion AFTER INSERT ON blocks BEGIN
     UPDATE categories SET byte_count = byte_count + length(new.content) + {_ROW_OVERHEAD_BYTES}
     WHERE name = new.category;
@@ -44,7 +52,7 @@ CREATE TRIGGER IF NOT EXISTS count_deletion AFTER DELETE ON blocks BEGIN
     UPDATE categories SET byte_count = byte_count - length(old.content) - {_ROW_OVERHEAD_BYTES}
     WHERE name = old.category;
 END;
-CREATE TABLE IF NOT EXISTS cursors (replica_id TEXT PRIMARY KEY, cursor TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS cursors (source TEXT PRIMARY KEY, cursor TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS recorded_writes (request_id TEXT PRIMARY KEY) WITHOUT ROWID;
 """
 
@@ -52,8 +60,8 @@ CREATE TABLE IF NOT EXISTS recorded_writes (request_id TEXT PRIMARY KEY) WITHOUT
 class AuditDatabase:
     """Use it on one thread. Every method raises UnavailableError if the disk fails, and can be repeated."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / "trail.sqlite3"
         self._connection: sqlite3.Connection | None = None
 
     def close(self) -> None:
@@ -61,31 +69,22 @@ class AuditDatabase:
             self._connection.close()
         self._connection = None
 
-    def add_blocks(
-        self,
-        blocks: Iterable[StoredBlock],
-        request_ids: Iterable[str] = (),
-        cursors: Iterable[tuple[str, str]] = (),
-    ) -> None:
-        """Store the intact blocks, with the applied writes that they record or the peer's next cursor."""
+    def add_blocks(self, blocks: Iterable[StoredBlock], request_ids: Iterable[str]) -> None:
+        """`request_ids` are of the applied writes that the blocks record."""
         with self._open_transaction() as connection:
-            deleted_until = dict(connection.execute("SELECT name, deleted_until FROM categories"))
-            connection.executemany(
-                "INSERT INTO blocks VALUES (NULL, ?, ?, ?, ?, ?) "
-                "ON CONFLICT (digest) DO UPDATE SET content = excluded.content "
-                "WHERE content != excluded.content",
-                [
-                    (secrets.token_hex(6), block.category, block.sealed_at, stored.digest, stored.content)
-                    for stored in blocks
-                    if (block := stored.verify_block()) and block.sealed_at > deleted_until[block.category]
-                ],
-            )
+            _insert_blocks(connection, blocks)
             connection.executemany("INSERT OR IGNORE INTO recorded_writes VALUES (?)", zip(request_ids))
-            connection.executemany("INSERT OR REPLACE INTO cursors VALUES (?, ?)", cursors)
 
-    def get_cursor(self, replica_id: str) -> str:
+    def add_page(self, source: str, page: BlockPage) -> None:
         with self._open_transaction() as connection:
-            return dict(connection.execute("SELECT * FROM cursors")).get(replica_id, "")
+            _insert_blocks(connection, page.blocks)
+            connection.execute("INSERT OR REPLACE INTO cursors VALUES (?, ?)", (source, page.cursor))
+            query = "UPDATE categories SET peer_deleted_until = max(peer_deleted_until, ?) WHERE name = ?"
+            connection.executemany(query, [(end, name) for name, end in page.deleted_until.items()])
+
+    def get_cursor(self, source: str) -> str:
+        with self._open_transaction() as connection:
+            return dict(connection.execute("SELECT * FROM cursors")).get(source, "")
 
     def find_recorded_writes(self, request_ids: Iterable[str]) -> set[str]:
         with self._open_transaction() as connection:
@@ -106,7 +105,7 @@ class AuditDatabase:
                 if byte_count >= _PAGE_BYTES:
                     break
             rows.close()
-            query = "SELECT name, deleted_until FROM categories WHERE deleted_until > 0"
+            query = "SELECT name, max(deleted_until, peer_deleted_until) AS end FROM categories WHERE end > 0"
             return BlockPage(blocks, cursor, byte_count >= _PAGE_BYTES, dict(connection.execute(query)))
 
     def enforce_quotas(self, quotas: Mapping[AuditCategory, int]) -> dict[AuditCategory, int]:
@@ -141,6 +140,20 @@ class AuditDatabase:
                 self._path.rename(kept_path)
                 logger.warning("the audit trail was corrupt", extra={"kept_path": str(kept_path)})
             raise UnavailableError(f"cannot use the audit trail in {self._path}: {error}") from error
+
+
+def _insert_blocks(connection: sqlite3.Connection, blocks: Iterable[StoredBlock]) -> None:
+    """Skip the damaged blocks. An intact one repairs a damaged row."""
+    deleted_until = dict(connection.execute("SELECT name, deleted_until FROM categories"))
+    connection.executemany(
+        "INSERT INTO blocks VALUES (NULL, ?, ?, ?, ?, ?) "
+        "ON CONFLICT (digest) DO UPDATE SET content = excluded.content WHERE content != excluded.content",
+        [
+            (secrets.token_hex(6), block.category, block.sealed_at, stored.digest, stored.content)
+            for stored in blocks
+            if (block := stored.verify_block()) and block.sealed_at > deleted_until[block.category]
+        ],
+    )
 
 
 def _find_first_number(connection: sqlite3.Connection, request: BlockRequest) -> int:

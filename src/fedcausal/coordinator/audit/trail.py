@@ -75,7 +75,7 @@ class AuditTrail:
         self.error = ""
         self._replica_id = replica_id
         self._list_applied_writes = list_applied_writes
-        self._database = AuditDatabase(directory / "trail.sqlite3")
+        self._database = AuditDatabase(directory)
         # Its own thread, so that a slow disk occupies none of those that the log uses.
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="audit")
         self._limiter = RefusalLimiter(time.monotonic())
@@ -133,7 +133,7 @@ class AuditTrail:
         return await self._run_in_thread(self._database.get_cursor, replica_id)
 
     async def add_page(self, replica_id: str, page: BlockPage) -> None:
-        await self._run_in_thread(self._database.add_blocks, page.blocks, (), [(replica_id, page.cursor)])
+        await self._run_in_thread(self._database.add_page, replica_id, page)
 
     async def close(self) -> None:
         await self.flush_entries()

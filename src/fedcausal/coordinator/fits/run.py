@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import Requester
 from fedcausal.coordinator.duties import DUTY_INTERVAL, log_failure
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.services import Services
@@ -73,7 +74,8 @@ class FitSupervisor:
     async def _run_round(self, record: FitRecord) -> None:
         fit = decode_fit(await self._store.log.read_segment(record.digest))
         keys = fit.rounds[-1].list_keys(fit.plan)
-        failures = await self._collect_answers(fit, keys, record.site_timeout)
+        requester = Requester("fit", fit.plan.fit_id, record.status.submitted_by)
+        failures = await self._collect_answers(fit, keys, record.site_timeout, requester)
         absent_sites = sorted(item.name for item in failures if item.reason not in _FINAL_REASONS)
         if len(absent_sites) > MAX_ABSENT_SITE_SHARE * len(fit.plan.site_names):
             detail = f"waiting for {join_some_names(absent_sites)}"
@@ -85,13 +87,13 @@ class FitSupervisor:
         await self._commit_fit(record, fit, "finished" if fit.result else "running")
 
     async def _collect_answers(
-        self, fit: Fit, keys: Sequence[AnswerKey], timeout: float
+        self, fit: Fit, keys: Sequence[AnswerKey], timeout: float, requester: Requester
     ) -> list[ExcludedSite]:
         expected_sites = set(fit.plan.site_names)
         if len(fit.rounds) > 1 and not fit.rounds[-1].is_last:
             expected_sites = {key.site for key in fit.rounds[-2].list_answered_keys(fit.plan)}
         collectors = {
-            is_expected: AnswerCollector(self._store, self._site_service, site_timeout)
+            is_expected: AnswerCollector(self._store, self._site_service, site_timeout, requester)
             for is_expected, site_timeout in ((True, timeout), (False, min(timeout, _ABSENT_SITE_TIMEOUT)))
         }
         try:

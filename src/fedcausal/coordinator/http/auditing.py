@@ -34,19 +34,24 @@ class RequestAudit:
     token_hash: str = ""
     identity: str = ""
     detail: str = ""
+    # What "latest" in the request named.
+    latest_search_id: str = ""
 
     def record_content(self, content: bytes) -> None:
         """Keep the start of a query string or body that holds no secret."""
         self.detail = content[:MAX_DETAIL_LENGTH].decode(errors="replace")
 
     def build_entry(self, status: int = 0) -> AuditEntry:
+        detail = (
+            f"latest={self.latest_search_id} {self.detail}".rstrip() if self.latest_search_id else self.detail
+        )
         return AuditEntry(
             round(time.time(), 3),
             self.identity,
             self.address,
             self.method,
             _TOKEN.sub("[token]", self.path[:_MAX_PATH_LENGTH]),
-            _TOKEN.sub("[token]", self.detail[:MAX_DETAIL_LENGTH]) if status < 400 else "",
+            _TOKEN.sub("[token]", detail[:MAX_DETAIL_LENGTH]) if status < 400 else "",
             status,
             self.request_id,
         )

@@ -189,6 +189,8 @@ def _require_search_id(context: Context) -> None:
 async def resolve_graph(context: Context, search_id: str | None = None) -> messages.GraphReference:
     context.check_search_id(search_id or "")
     graph = await _find_graph(context, search_id)
+    if (search_id or context.path["search_id"]) == api.LATEST:
+        context.audit.latest_search_id = graph.search_id
     if context.has_quorum:
         return await conceal_graph(context.node.store, graph)
     # A stale state could miss a steward's withdrawal of consent, so without a quorum no site has consented.

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
@@ -84,6 +85,11 @@ class Metrics:
         trail = node.audit_trail
         yield _build_gauge("audit_stored_bytes", "Of the audit trail.", "category", trail.stored_bytes)
         yield _build_gauge("audit_quota_bytes", "Of the audit trail.", "category", trail.quotas)
+        expiry_times: dict[str, float] = {}
+        for item in state.identities.values():
+            if item.token_hash and item.expires_at and item.expires_at > time.time():
+                expiry_times[item.role] = min(item.expires_at, expiry_times.get(item.role, item.expires_at))
+        yield _build_gauge("token_expiry_time_seconds", "The next expiry of a token.", "role", expiry_times)
         log_status = node.store.log.get_status()
         slow = {member: float(member in log_status.slow_members) for member in log_status.members}
         yield _build_gauge("replica_is_slow", "1 if its disk or link is slow, or it lags.", "replica", slow)

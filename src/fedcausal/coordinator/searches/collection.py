@@ -9,6 +9,7 @@ from enum import Enum
 
 import msgspec
 
+from fedcausal.api.site_messages import Requester
 from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT, START_GRACE_PERIOD, Batch, EncodedQueries
 from fedcausal.coordinator.sites.exclusions import find_departure
 from fedcausal.coordinator.sites.service import SiteService
@@ -40,7 +41,8 @@ async def wait_for_next_check(check_started_at: float) -> None:
 class AnswerCollector:
     """A failure is not final: a site that answers late becomes ready again."""
 
-    def __init__(self, store: Store, service: SiteService, site_timeout: float) -> None:
+    def __init__(self, store: Store, service: SiteService, site_timeout: float, requester: Requester) -> None:
+        self._requester = requester
         self._store = store
         self._service = service
         self.site_timeout = site_timeout
@@ -69,7 +71,7 @@ class AnswerCollector:
         """A repeated request keeps its timeout."""
         key = cohort_id, tuple(queries)
         if key not in self._demands[site]:
-            batches = await self._service.request_answers(site, cohort_id, queries)
+            batches = await self._service.request_answers(site, cohort_id, queries, self._requester)
             self._demands[site][key] = _Demand(batches, self.get_time())
         return key
 

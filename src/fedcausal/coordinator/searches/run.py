@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.endpoints import SearchStatus
-from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH
+from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH, Requester
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.collection import AnswerCollector
@@ -58,7 +58,12 @@ class SearchRun:
     ) -> None:
         self._services, self._writer, self._store = services, writer, services.store
         self._site_service, self._search_id = site_service, search_id
-        self._collector = AnswerCollector(self._store, site_service, self._status.settings.site_timeout)
+        status, scheduled_by = self._status, self._store.state.get_search(search_id).scheduled_by
+        submitted_by = (
+            f"{status.submitted_by}, set by {scheduled_by}" if scheduled_by else status.submitted_by
+        )
+        requester = Requester("search", search_id, submitted_by)
+        self._collector = AnswerCollector(self._store, site_service, status.settings.site_timeout, requester)
         self._tracker = ProgressTracker(writer, search_id)
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()

@@ -10,6 +10,7 @@ from fedcausal.api.site_messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
+    Requester,
     WorkBatch,
     WorkPoll,
     WorkUpdate,
@@ -40,6 +41,7 @@ class Batch:
     batch_id: str
     cohort_id: str
     unanswered: dict[str, msgspec.Raw]
+    requester: Requester | None = None
     # The number of searches that wait for the batch.
     reference_count: int = 0
     # The reason and detail of the last refusal.
@@ -180,4 +182,5 @@ def _build_work_batch(batch: Batch) -> WorkBatch:
         batch.cohort_id,
         queries,  # type: ignore[arg-type]
         ANSWER_CODE_VERSION,
+        batch.requester,
     )

@@ -19,6 +19,7 @@ from fedcausal.api.site_messages import (
     HistoryUpdate,
     Offer,
     OrderedOffer,
+    Requester,
     Submission,
     WorkPoll,
     WorkUpdate,
@@ -108,7 +109,9 @@ class SiteService:
     async def discard_idle_uploads(self) -> None:
         self.uploads.discard_idle_uploads(self.clock.get_time())
 
-    async def request_answers(self, site: str, cohort_id: str, queries: EncodedQueries) -> list[Batch]:
+    async def request_answers(
+        self, site: str, cohort_id: str, queries: EncodedQueries, requester: Requester | None = None
+    ) -> list[Batch]:
         """Queue the queries that have no stored answer. The caller must release each batch."""
         _, missing = await self._answer_index.find_answers(site, cohort_id, queries)
         if not missing:
@@ -116,7 +119,9 @@ class SiteService:
         self._new_work[site].notify()
         return [
             self.queues[site].add_batch(
-                Batch(batch_id, cohort_id, {key: queries[key] for key in query_ids if key in missing})
+                Batch(
+                    batch_id, cohort_id, {key: queries[key] for key in query_ids if key in missing}, requester
+                )
             )
             for batch_id, query_ids in split_queries(cohort_id, queries)
         ]

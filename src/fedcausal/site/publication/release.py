@@ -4,7 +4,7 @@ import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from fedcausal.api.site_messages import ChargedAnswer, WorkBatch, compute_answer_commitment
+from fedcausal.api.site_messages import ChargedAnswer, Requester, WorkBatch, compute_answer_commitment
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
@@ -93,15 +93,17 @@ class Releaser:
             while self._has_unpaid_answer(computed):
                 requests = computed.requests.values()
                 unpaid = authorize_requests(self._get_authority(), self._ledger.chain.charges, requests)
-                self._try_commit_entry(unpaid, computed.commitments)
+                self._try_commit_entry(unpaid, computed.commitments, computed.batch.requester)
         if computed.bodies[CountQuery()] == GATED_BODY:
             raise RefusalError("too_few_records")
         return [self._sign_answer(computed, query) for query in dict.fromkeys(computed.batch.queries)]
 
-    def _try_commit_entry(self, unpaid: Sequence[Charge], commitments: dict[str, bytes]) -> None:
+    def _try_commit_entry(
+        self, unpaid: Sequence[Charge], commitments: dict[str, bytes], requester: Requester | None = None
+    ) -> None:
         """Commit the charges that can share an entry with the first."""
         charges = [charge for charge in unpaid if charge.snapshot_index == unpaid[0].snapshot_index]
-        self._ledger.try_commit(charges, commitments)
+        self._ledger.try_commit(charges, commitments, requester)
 
     def _has_unpaid_answer(self, computed: ComputedBatch) -> bool:
         cohort_id, chain = computed.batch.cohort_id, self._ledger.chain

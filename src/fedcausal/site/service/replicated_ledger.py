@@ -19,7 +19,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import RECOVERY_DETAILS, LedgerPage, SignedLedgerEntry
+from fedcausal.api.site_messages import RECOVERY_DETAILS, LedgerPage, Requester, SignedLedgerEntry
 from fedcausal.privacy.ledger import Ledger, LedgerChain, LedgerError, read_chain
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
@@ -195,7 +195,9 @@ class ReplicatedLedger:
         if not is_confirmed_chain(self._directory, self.chain, checkpoints):
             raise RefusalError("spending_unconfirmed", RECOVERY_DETAILS["spending_unconfirmed"])
 
-    def try_commit(self, charges: Sequence[Charge], commitments: Mapping[str, bytes]) -> None:
+    def try_commit(
+        self, charges: Sequence[Charge], commitments: Mapping[str, bytes], requester: Requester | None = None
+    ) -> None:
         """Commit the charges or, if the chain head has moved, catch up. The caller then checks the chain.
 
         The replicas come first, because their compare-and-swap decides between clones of the site. A
@@ -204,7 +206,7 @@ class ReplicatedLedger:
         previous_digest = self.chain.head_digest
         arguments = previous_digest, tuple(charges), commitments
         if self._built_entry is None or self._built_entry[0] != arguments:
-            self._built_entry = arguments, self.chain.build_entry(charges, commitments)
+            self._built_entry = arguments, self.chain.build_entry(charges, commitments, requester)
         entry = self._built_entry[1]
         if self._link.append_ledger_entry(entry):
             self._ledger.append_entry(entry)

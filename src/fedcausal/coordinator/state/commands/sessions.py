@@ -10,6 +10,8 @@ from fedcausal.protocol.roles import Role
 
 # Of one user. A further sign-in ends the oldest.
 MAX_SESSION_COUNT = 20
+# Where one role must describe a session, it is the first.
+_USER_ROLES: tuple[Role, ...] = ("admin", "analyst", "auditor", "viewer", "monitor")
 
 
 class SetSignInProvider(Command, frozen=True):
@@ -36,7 +38,8 @@ class StartSession(Command, frozen=True):
         if (provider := state.sign_in_provider) is None or provider.settings.issuer != self.issuer:
             raise AuthorizationError("the provider was changed during the sign-in; sign in again")
         mapping = provider.settings.roles_by_group
-        roles: tuple[Role, ...] = tuple(sorted({mapping[group] for group in self.groups if group in mapping}))
+        granted_roles = {mapping.get(group) for group in self.groups}
+        roles = tuple(role for role in _USER_ROLES if role in granted_roles)
         if not roles:
             raise AuthorizationError(
                 f"{self.name!r} is in no group that has a role here, by the ID token's claim "

@@ -111,7 +111,11 @@ export class SearchesPage {
   async loadForm() {
     this.isFormLoading = true;
     try {
-      const [openapi, dictionary] = await Promise.all([getJson("openapi.json"), getJson("v1/dictionary")]);
+      const paths = ["openapi.json", "v1/dictionary", "v1/identity"];
+      const [openapi, dictionary, { role }] = await Promise.all(paths.map((path) => getJson(path)));
+      // `isFormLoading` stays set, so the form is not requested again.
+      if (!["analyst", "admin"].includes(role))
+        return setChildren(this.formContainer, createParagraph(`The role ${role} cannot submit a search.`, "muted"));
       const [error] = await Promise.all([this.searchList.refresh(), this.loadOfficialSettings()]);
       if (error) throw error;
       const names = dictionary.variables.map(({ name }) => name);
