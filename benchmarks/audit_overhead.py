@@ -1,7 +1,7 @@
 """The share of a replica's read throughput that the audit trail takes, and the trail's size.
 
 Three replica processes run with and without the trail, alternately. One follower serves all reads.
-Usage: python -m benchmarks.audit_overhead [--seconds 2] [--repeats 15]
+Usage: python -m benchmarks.audit_overhead [--seconds 1] [--repeats 60]
 """
 
 import argparse
@@ -70,8 +70,8 @@ async def count_reads(url: httpx.URL, context: ssl.SSLContext, authorization: st
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=float, default=2.0)
-    parser.add_argument("--repeats", type=int, default=15)
+    parser.add_argument("--seconds", type=float, default=1.0)
+    parser.add_argument("--repeats", type=int, default=60)
     arguments = parser.parse_args()
     os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
     with contextlib.ExitStack() as stack:
@@ -112,7 +112,10 @@ def main() -> None:
             "with" if is_audited else "without", "the trail, reads/s:", *(f"{value:.0f}" for value in values)
         )
     print(f"cost of the medians: {1 - statistics.median(rates[True]) / statistics.median(rates[False]):.1%}")
-    print(f"cost of the means: {1 - sum(rates[True]) / sum(rates[False]):.1%}")
+    losses = [without - audited for without, audited in zip(rates[False], rates[True], strict=True)]
+    loss, error = statistics.mean(losses), statistics.stdev(losses) / len(losses) ** 0.5
+    mean_rate = statistics.mean(rates[False])
+    print(f"cost of the means: {loss / mean_rate:.1%}, standard error {error / mean_rate:.1%}")
     print(f"bytes for each read: {byte_count / audited_count:.1f}")
 
 

@@ -25,7 +25,7 @@ from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.restoration import install_admin, mark_restored, suspend_tokens
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.files import create_directory, write_atomically
+from fedcausal.protocol.files import create_directory, sync_directory, write_atomically
 from fedcausal.transport.connection import Connection, Credential
 from fedcausal.transport.credentials import decrypt_as_authority, encrypt_for_authority
 from fedcausal.transport.tokens import create_token, hash_token
@@ -100,6 +100,7 @@ def _copy_audit_trail(connection: Connection, directory: Path) -> None:
             page = LIST_AUDIT_BLOCKS.call(connection, request, _DOWNLOAD_TIMEOUT)
             database.add_page(connection.url, page)
             has_more = page.has_more
+    sync_directory(directory)
 
 
 def restore_backup(
