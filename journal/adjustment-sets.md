@@ -39,3 +39,5 @@ That is expected, since R1 needs a dependence whose lower bound exceeds the sepa
 
 The run showed something else. Of the 360 effects, 112 have some confounding, 18 by over half of their slope, and 13 have no true effect of that sign. Half of all pairs are confounded in these graphs, so paths often cancel.
 The 18 rest on separations that hold only within sampling error. A stricter check does not help: where the bound is under 15% of the edges' product, 40 of 159 are still confounded, and 4 by over half.
+
+That is a limit. Paths that cancel exactly give the same distribution as a graph without them, in which the effect is identified. So any rule that identifies the effect from the answers in that graph also does so in the confounded one.

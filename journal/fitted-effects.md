@@ -55,6 +55,7 @@ These figures are from development seeds. The guide's figures use other seeds.
 | Higher `term_weights` for the treatment, 1.7 and 3 | No gain |
 | Curves of degree 8 everywhere | A width of 1.56 instead of 1.38 at a 1% outcome, so only cohorts with much information get them |
 | Summing the floor's bound over a variable's main effects | 8 times the noise for 24 indicators. It now uses their joint range |
+| Cheap rounds of 3% or 1.5%, at 40 sites of a million records and a 1% outcome | Median widths of 1.39 and 1.50 on 14 studies, against 1.41 with 6%. A worse start takes back what the last round gains. The studies above 1.5 mostly have a treatment of 5% |
 | One or two rounds from coefficients of 0 | 1 and 4 of 12 intervals covered. A logistic fit needs about four |
 
 ## Free effects from the search's families
@@ -86,6 +87,7 @@ The drug was adjacent to stroke and separated from cancer. With seed 201, the fi
 
 - **A sandwich variance.** It needs a second matrix in each answer, at the cost of the information's precision. The dispersion and the variance between sites stand in for it.
 - **Ordinal and multinomial links.** Binary fits of each threshold or pair of levels estimate the same odds ratios without a new release, but each takes its own share of the allowance.
+  The common odds ratio of an ordinal outcome is the thresholds' mean, weighted by p (1 - p), with the correlation that they have without covariates. It covered in all of 60 studies (seeds 301 to 360), at a margin of 0.042, where the narrowest threshold had 0.038.
 - **Fits of outcomes that the count gate suppresses in the marginals.** At 0.1%, nearly all small studies are refused. Selecting sites by their events could bias the result, so this needs a gate of its own.
 - **Starting from the search's family of the outcome.** With 6 strong covariates, the search's own family gave a hazard ratio 2 to 8 times narrower than a fit at a quarter of the allowance, partly because it starts near the solution.
   The fit's queries would then depend on the plan's sources, so `verify` and the rules for withheld sites would have to cover them.

@@ -8,7 +8,10 @@ import pytest
 import statsmodels.api as sm
 from msgspec.structs import astuple, replace
 
+from fedcausal.effects.estimator import EffectEstimator
+from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_messages import build_effect_request
+from fedcausal.effects.planning import prepare_fits
 from fedcausal.effects.results import Interval
 from fedcausal.effects.sensitivity import calibrate_effect, compute_e_value
 from fedcausal.protocol.dictionary import FollowUp
@@ -109,6 +112,33 @@ def test_ordinal_outcome_has_an_odds_ratio_for_each_cut():
     ]
     for effect in effects:
         check_estimate(effect, -0.5, max_error=0.04, max_margin=0.08)
+
+
+def test_cuts_of_an_ordinal_outcome_give_the_proportional_odds_ratio():
+    study = create_risk_study()
+    plans = study.plan_fits("drug", "stage", ["frail"], measure="odds_ratio")
+    estimator = EffectEstimator(
+        study.roster, study.sites, fits=[run_fit(plan, study.sites) for plan in plans]
+    )
+    *cuts, common = estimator.estimate_effects(plans[0].estimand.question)
+    assert len(cuts) == 2 and common.title == "Common odds ratio of higher stage for drug"
+    assert len(common.sites) == 4 and estimator.list_fitted_effects("stage", "drug") == [*cuts, common]
+    widths = [math.log(effect.combined.upper / effect.combined.lower) for effect in cuts]
+    check_estimate(common, -0.5, max_error=0.03, max_margin=max(widths) / 2)
+
+
+def test_stored_fit_with_a_constant_baseline_gives_a_rate_ratio_until_it_is_replaced():
+    study, _ = create_follow_up_study()
+    [plan] = study.plan_fits("drug", "stroke")
+    new, question = run_fit(plan, study.sites), plan.estimand.question
+    old = replace(
+        new, plan=replace(plan, family=replace(plan.family, terms=plan.family.terms[:1]), code_version=1)
+    )
+    for fits, measure in (([old], "rate_ratio"), ([new, old], "hazard_ratio")):
+        [effect] = EffectEstimator(study.roster, study.sites, fits=fits).estimate_effects(question)
+        assert effect.measure == measure and effect.title.lower().startswith(measure.replace("_", " "))
+    [fit] = prepare_fits(study.estimator.consortium, [question], study.budgets, [old])
+    assert fit.result is None
 
 
 @pytest.mark.parametrize(("outcome", "expected"), [("modified", (0.6, 0, -0.6)), ("unmodified", (0.4,) * 3)])

@@ -11,6 +11,7 @@ from fedcausal.effects.models import Scope, find_scope, is_numeric
 from fedcausal.effects.moment_effects import MomentEstimator
 from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
 from fedcausal.effects.sensitivity import calibrate_effect
+from fedcausal.effects.stored_effects import list_stored_effects
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerSource
@@ -40,8 +41,8 @@ class EffectEstimator:
     ) -> list[Effect]:
         """Return at least one effect, or raise EffectRefusedError with the cause."""
         scope = find_scope(self.consortium, question)
-        results = [fit.result for fit in select_fits(self.fits, question) if fit.result]
-        effects = [effect for result in results for effect in result.effects]
+        fits = select_fits(self.fits, question)
+        effects = list_stored_effects(fits, self.consortium.dictionary)
         # Without covariates the moments are exact, and a family would have to remove all of its own.
         if not effects and not (obstacle := _describe_obstacle(scope)):
             if effects := self.moments.estimate_effects(scope, max_count):
@@ -49,7 +50,7 @@ class EffectEstimator:
             raise EffectRefusedError(wording.describe_too_few_records(question.names))
         if effects := effects or self.families.estimate_effects(scope):
             return effects[:max_count]
-        if results:
+        if results := [fit.result for fit in fits if fit.result]:
             raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
         subject = "no stored regression"
         if not self.consortium.has_plan:
@@ -82,10 +83,8 @@ class EffectEstimator:
     def list_fitted_effects(self, x: str, y: str) -> list[Effect]:
         """Return the effects of every stored fit of either variable on the other."""
         questions = dict.fromkeys(fit.plan.estimand.question for fit in self.fits)
-        fits = (
-            fit for item in questions if {*item.names[:2]} == {x, y} for fit in select_fits(self.fits, item)
-        )
-        return [effect for fit in fits if fit.result for effect in fit.result.effects]
+        groups = (select_fits(self.fits, item) for item in questions if {*item.names[:2]} == {x, y})
+        return [effect for fits in groups for effect in list_stored_effects(fits, self.consortium.dictionary)]
 
     def _suggest_set(self, scope: Scope) -> str:
         question = scope.question

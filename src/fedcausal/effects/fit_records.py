@@ -109,6 +109,11 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
         return compute_digest(encode_canonical(content))[:16]
 
     @property
+    def has_constant_baseline(self) -> bool:
+        """Release 0.8.0 stored such fits. Their result is a rate ratio, and a new fit replaces them."""
+        return self.estimand.measure == "hazard_ratio" and not self.family.time_term_indices
+
+    @property
     def site_names(self) -> list[str]:
         return sorted({cohort.site for cohort in self.cohorts})
 
@@ -174,9 +179,10 @@ class Fit(msgspec.Struct, frozen=True):
 def select_fits(fits: Iterable[Fit], question: EffectQuestion) -> list[Fit]:
     """Return one fit for each of the question's models that has any: of those with effects, the narrowest."""
 
-    def rank_fit(fit: Fit) -> tuple[bool, bool, float, str]:
+    def rank_fit(fit: Fit) -> tuple[bool, bool, bool, float, str]:
         has_effects = bool(fit.result and fit.result.effects)
-        return has_effects, fit.result is None, -fit.plan.predicted_margin, fit.plan.fit_id
+        is_current = not fit.plan.has_constant_baseline
+        return has_effects, is_current, fit.result is None, -fit.plan.predicted_margin, fit.plan.fit_id
 
     matches = sorted((fit for fit in fits if fit.plan.estimand.question == question), key=rank_fit)
     return [fit for _, fit in sorted({fit.plan.model_index: fit for fit in matches}.items())]

@@ -33,6 +33,7 @@ def prepare_fits(
 
     Stored fits are replaced only if `total_share` exceeds what they took together.
     """
+    stored_fits = [fit for fit in stored_fits if not fit.plan.has_constant_baseline]
     stored = {question: select_fits(stored_fits, question) for question in questions}
     if total_share and total_share > sum(fit.plan.share for fits in stored.values() for fit in fits) + 0.005:
         stored = {question: [] for question in stored}

@@ -26,6 +26,9 @@ CONSTANT_RATE_NOTE = (
     "It compares events per person-time, and so also reflects unequal follow-up if the hazard changes with "
     "time; `effect --fit` gives the hazard ratio."
 )
+COMMON_ODDS_NOTE = (
+    "It is the mean over the cuts, and the proportional-odds ratio if their odds ratios are equal."
+)
 
 
 def choose_step(deviation: float) -> float:
@@ -44,6 +47,11 @@ def describe_difference(outcome: Variable) -> str:
 
 def describe_rate_ratio(outcome_name: str) -> str:
     return f"Rate ratio of {isolate_name(outcome_name)}"
+
+
+def describe_common_odds_ratio(first_cut_title: str, outcome_name: str) -> str:
+    _, _, contrast = first_cut_title.partition(" or higher ")
+    return f"Common odds ratio of higher {isolate_name(outcome_name)} {contrast}"
 
 
 def describe_level_outcome(measure: Measure, outcome: Variable, level: int, reference: int | None) -> str:
