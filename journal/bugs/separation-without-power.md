@@ -24,5 +24,5 @@ and effects of a threshold flag. A cause without a main effect is still missed (
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.
 
-**Open with the family method.** Two expected failures in `tests/accuracy/test_known_errors.py` show cancellations. In `test_cause_that_a_derived_variable_cancels_is_not_separated`, sex is `separated` from death
-given age and creatinine, where its term in eGFR cancels its direct effect. In `test_bound_of_a_separation_covers_the_direct_effect`, `effect_upper` is 0.013 for a partial correlation of -0.34.
+**Open with the family method.** In `test_cause_that_a_derived_variable_cancels_is_not_separated`, an expected failure, sex is `separated` from death
+given age and creatinine, where its term in eGFR cancels its direct effect. [The bound](../false-separations.md#the-bound) of a separation now covers a cancellation through one variable.

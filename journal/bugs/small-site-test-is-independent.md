@@ -6,4 +6,7 @@
 
 **Cause.** The verdict compares the interval with `max_undetected_effect`, and not with the pair's effect at the other site.
 
-**Not fixed.** `test_conditioner_at_a_small_site_alone_is_inconclusive` in `tests/independence/test_verdicts.py` is an expected failure.
+**Fix.** If the sites that hold a set have under half of the pair's records, `independence/omitted_sites.py` computes the pair's partial correlation from the pooled matrix, with its error.
+The test cannot show independence if that effect has 5 standard errors and lies within the test's own margin. The unadjusted effect would not do: a conditioner that explains it must still separate the pair.
+
+**Tests.** `test_conditioner_at_a_small_site_alone_is_inconclusive` and its two neighbours in `tests/independence/test_verdicts.py`.

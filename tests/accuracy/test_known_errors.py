@@ -50,7 +50,6 @@ def test_near_cancellation_gives_no_wrong_mark():
     assert list_false_claims(case, search_case(case, MEDIUM).graph) == {}
 
 
-@mark_open("effect_upper bounds the separating test's effect, in which the paths cancel")
 def test_bound_of_a_separation_covers_the_direct_effect():
     """The partial correlation of a and c given b is -0.34."""
     separations = search_case(create_cancellation_case(), MEDIUM).graph.separated

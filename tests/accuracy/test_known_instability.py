@@ -24,13 +24,7 @@ def get_claims(graph):
     [
         ("linear", 19, (0, 1), {"adjacent", "separated"}),
         ("linear", 16, (0, 2), {"tail", "arrow"}),
-        pytest.param(
-            "latent",
-            158,
-            (0, 1),
-            {"adjacent", "separated"},
-            marks=mark_open("v02 and v07 are adjacent in one draw and separated in the other"),
-        ),
+        ("latent", 158, (0, 1), {"adjacent", "separated"}),
     ],
 )
 def test_another_noise_draw_reverses_no_claim(kind, network_seed, noise_seeds, opposites):

@@ -1,4 +1,4 @@
-"""The method's support and power. docs/known-issues.md describes each expected failure."""
+"""The method's support and power."""
 
 import numpy as np
 import pytest
@@ -6,11 +6,9 @@ import pytest
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import add_noise, create_random_network, draw_binary
 from testbed.accuracy_harness import Case, build_study, search_case
-from tests.accuracy.test_known_errors import mark_open
 from tests.accuracy.test_known_instability import get_claims
 
 
-@mark_open("most pairs with an open challenge are true edges, but have a support of 0.5")
 def test_share_of_true_edges_is_near_their_support_if_that_is_low():
     supports, true_count = [], 0
     for network_seed in range(30004, 30016):

@@ -26,7 +26,7 @@ PARAMETER_DIGESTS = {
     6: "979731412dcee69f",
     7: "3cdbd77d9def3788",
     8: "a7ea015db8376987",
-    9: "a7ea015db8376987",
+    9: "6bf4c70ec360341e",
 }
 
 

@@ -194,11 +194,19 @@ def create_small_conditioner_study():
     return Study(sites)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the verdict ignores the effect that the other site shows"
-)
 def test_conditioner_at_a_small_site_alone_is_inconclusive():
-    assert create_small_conditioner_study().summarize_test("x", "y", "z").verdict == "inconclusive"
+    study = create_small_conditioner_study()
+
+    assert study.summarize_test("x", "y", "z").verdict == "inconclusive"
+    assert study.summarize_planned_test("x", "y", "z").verdict == "inconclusive"
+
+
+def test_conditioner_at_a_small_site_alone_separates_if_it_explains_the_dependence():
+    rng = np.random.default_rng(12)
+    sites = [sample_fork(rng, row_count) for row_count in (300_000, 8000)]
+    del sites[0]["z"]
+
+    assert Study(sites).summarize_test("x", "y", "z").verdict == "independent"
 
 
 def test_conditioner_at_a_small_site_alone_removes_no_edge():

@@ -10,6 +10,10 @@ from fedcausal.independence.family.verdicts import Pair, TestKey
 from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.protocol.tester import Verdict
 
+# The share of true edges among the unresolved pairs, as a linear function of the share of the sampled graphs
+# with the edge and of the probability of a notable edge. journal/false-separations.md has the calibration.
+_BASE_WEIGHT, _EVIDENCE_WEIGHT = 0.2, 0.35
+
 
 class Support(NamedTuple):
     """Shares of the replicates."""
@@ -36,6 +40,20 @@ def measure_support(evidence: Evidence, pairs: Sequence[Pair]) -> list[Support]:
         supports.append(Support(*(float(item.mean()) for item in shares)))
         start += len(group)
     return supports
+
+
+def calibrate_support(evidence: Evidence, pair: Pair, support: Support) -> tuple[float, float]:
+    """Return the published support of an unresolved pair, and the share of its replicates without a verdict.
+
+    Those replicates count with the probability that the other evidence gives the edge, and at least half
+    unless the deciding test shows independence.
+    """
+    # A check has doubted the separation, and so that of every replicate.
+    is_doubted = evidence.tests[pair].verdict == Verdict.INDEPENDENT
+    undecided = 1 - support.dependent if is_doubted else support.undecided
+    evidence_sum = float(evidence.orders.edge_shares[pair] + evidence.edge_probabilities[pair])
+    weight = max(_BASE_WEIGHT + _EVIDENCE_WEIGHT * evidence_sum, 0 if is_doubted else 0.5)
+    return round(support.dependent + undecided * weight, 2), undecided
 
 
 def check_support(evidence: Evidence) -> Iterator[Finding[TestKey]]:

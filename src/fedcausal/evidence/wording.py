@@ -203,7 +203,8 @@ def describe_edge_support(edge: Edge) -> str:
     if edge.support is None:
         return ""
     grade = f" The edge is graded {edge.grade}." if edge.grade else ""
-    undecided = f" That counts half of the {format_support(edge.undecided_share)} without a verdict."
+    part = "a part" if edge.doubtful_test else "half"
+    undecided = f" That counts {part} of the {format_support(edge.undecided_share)} without a verdict."
     sentence = f"The pair has an edge in {format_support(edge.support)} {_REPLICATES}."
     return sentence + (undecided if edge.undecided_share else "") + grade
 

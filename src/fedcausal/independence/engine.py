@@ -28,6 +28,7 @@ from fedcausal.independence.moment.shapes import extend_target_slots, find_irreg
 from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments
 from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
+from fedcausal.independence.omitted_sites import flag_underpowered_tests
 from fedcausal.independence.records import CANNOT_CONFIRM, RECORD_DTYPE, Records, compute_errors
 from fedcausal.independence.site_differences import (
     describe_site_differences,
@@ -125,13 +126,15 @@ class TestEngine:
 
     def compute_records(self, batch: TestBatch) -> Records:
         if _check_method(batch) == Method.FAMILY:
-            return self.families.compute_records(batch)
-        records = np.zeros(len(batch), RECORD_DTYPE)
-        for rows, runner in self._assign_runners(batch):
-            records[rows] = runner.compute_records(batch.select_rows(rows))
-        self._apply_derivations(batch, records)
-        annotate_records(self.summary, batch, records)
-        self._flag_contradicted_tests(batch, records)
+            records = self.families.compute_records(batch)
+        else:
+            records = np.zeros(len(batch), RECORD_DTYPE)
+            for rows, runner in self._assign_runners(batch):
+                records[rows] = runner.compute_records(batch.select_rows(rows))
+            self._apply_derivations(batch, records)
+            annotate_records(self.summary, batch, records)
+            self._flag_contradicted_tests(batch, records)
+        flag_underpowered_tests(self.summary, batch, records)
         return records
 
     def describe_test(self, key: TestKey) -> TestDescription:

@@ -77,7 +77,7 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     # Among "heterogeneous", "borderline" and "required".
     flags: tuple[str, ...] = ()
     # The share of replicates, in which each test gets a draw of its error, that give the pair an edge.
-    # A replicate without a verdict counts half.
+    # A replicate without a verdict counts half, or for an unresolved pair with its probability of an edge.
     # Graphs of format version 1 have none of the fields from here on.
     support: float | None = None
     # How likely an unresolved pair is to have an edge.

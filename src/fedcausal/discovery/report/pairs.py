@@ -8,7 +8,7 @@ from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.report.reasons import describe_finding
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.statuses import Skeleton
-from fedcausal.discovery.support import Support, measure_support
+from fedcausal.discovery.support import Support, calibrate_support, measure_support
 from fedcausal.independence.family import verdicts
 from fedcausal.independence.family.verdicts import Pair
 from fedcausal.independence.parameters import MIN_SUPPORT
@@ -90,7 +90,9 @@ class PairReporter:
     def _create_edge(self, pair: Pair, support: Support) -> Edge:
         findings = self.skeleton.findings.get(pair)
         reason, doubtful_key, grade = "", None, None
+        total, undecided = support.total, support.undecided
         if findings:
+            total, undecided = calibrate_support(self._evidence, pair, support)
             finding = findings[0]
             # A finding can rest on the tests of other pairs.
             own_keys = (key for key in finding.tests if {*key.pair} == {*pair})
@@ -106,8 +108,8 @@ class PairReporter:
             status="unresolved" if findings else "adjacent",
             status_reason=reason,
             flags=("required",) * bool(self._evidence.knowledge.is_required[pair]),
-            support=support.total,
-            undecided_share=round(support.undecided, 6),
+            support=total,
+            undecided_share=round(undecided, 6),
             grade=grade,
             doubtful_test=doubtful_key,
         )

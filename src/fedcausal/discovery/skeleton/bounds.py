@@ -1,35 +1,32 @@
 """Widens a separation's bound from the effect given its set to the effect given the true causes."""
 
-from collections.abc import Container
+from collections.abc import Mapping
 
 import numpy as np
 
 from fedcausal.discovery.skeleton.evidence import Evidence
-from fedcausal.independence.family.verdicts import Pair
-from fedcausal.independence.moment.covariances import Floats
-from fedcausal.independence.moment.surrogate import measure_adjustments
-
-# Even a plain chain has its middle last in a few samples, since that costs only one edge.
-_MIN_COLLIDER_SHARE = 0.1
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey
+from fedcausal.protocol.tester import Verdict
 
 
-def measure_set_margins(evidence: Evidence, unresolved: Container[Pair]) -> Floats:
-    """Return [y, x]: the most that one doubtful parent of y adjusts its correlation with x.
-
-    A parent is doubtful if some sampled orders put it after both, since a common effect can cancel an edge.
-    It is also doubtful if it depends on x and its own edge is unresolved, since it may only stand in for x.
-    """
-    positions, size = evidence.orders.positions, len(evidence.order)
-    margins = np.zeros((size, size))
-    for y, parents in evidence.parents.items():
-        if not parents or y in evidence.summary.inputs:
+def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict[Pair, float]:
+    """Return a bound on the direct effect of each pair of `separations`, which has its separating test."""
+    hidden_effects, deviations = evidence.hidden_effects, np.sqrt(evidence.residual_variances)
+    bounds, reversed_keys = dict[Pair, float](), list[TestKey]()
+    for (x, y), test in separations.items():
+        if evidence.summary.is_fixed(y, test.key.given):
+            # The inputs separate the pair without any measurement, which says nothing if `y` causes `x`.
+            bounds[x, y] = 0.0
+            if not evidence.knowledge.must_precede[x, y]:
+                reversed_keys.append(TestKey(y, x, evidence.parents[x] - {evidence.summary.main_inputs[y]}))
             continue
-        members = sorted(parents)
-        for member, shifts in zip(members, measure_adjustments(evidence.summary, y, members), strict=True):
-            later = positions[positions[:, member] > positions[:, y]]
-            is_doubtful = (later < later[:, [member]]).sum(axis=0) > _MIN_COLLIDER_SHARE * len(positions)
-            is_doubtful[sorted(evidence.parents[member])] |= (member, y) in unresolved
-            # The adjustments of a parent by the others are undefined.
-            is_doubtful[members] = False
-            margins[y] = np.maximum(margins[y], shifts * is_doubtful)
-    return margins
+        first = evidence.parent_tests[x, y]
+        bound = max(
+            test.upper + max(hidden_effects[y, x] - abs(test.effect), 0),
+            first.upper if first.verdict != Verdict.UNTESTABLE else 0,
+        )
+        # Conditioners that predict x shrink the partial correlation of its edge.
+        bounds[x, y] = min(float(bound / deviations[y, x]), 1.0)
+    for key, test in zip(reversed_keys, evidence.tester.run_tests(reversed_keys), strict=True):
+        bounds[key.y, key.x] = test.upper
+    return bounds

@@ -1,8 +1,8 @@
 """Estimates the probability that a pair has a notable edge, although its test shows no dependence.
 
 The odds are the product of the share of the later variables that depend on the pair's earlier one, the share
-of the sampled graphs that have the edge, and the test's likelihood ratio. The last two read the same answers,
-so each has an exponent below 1. journal/false-separations.md has the fit of the constants.
+of the sampled graphs that have the edge, the tests' likelihood ratio, and the effect that a wrong set could
+hide. The last three read the same answers, so journal/false-separations.md fits their exponents together.
 """
 
 from collections.abc import Mapping, Sequence
@@ -20,11 +20,13 @@ from fedcausal.protocol.tester import Verdict
 # Equally likely sizes of an edge, as multiples of a notable effect.
 _EFFECT_RATIOS = (0.8, 1.1, 1.6, 2.4, 3.6)
 # The probability that a wrong set or model hides an edge from a precise test.
-_MIN_LIKELIHOOD_RATIO = 0.003
+_MIN_LIKELIHOOD_RATIO = 0.005
 # The share of the sampled graphs that stands for none.
 _MIN_EDGE_SHARE = 0.02
-# The intercept of the log odds, and the exponents of the edge share and of the likelihood ratio.
-_INTERCEPT, _SHARE_EXPONENT, _RATIO_EXPONENT = 1.5, 0.75, 0.7
+# The range of a hidden effect, as multiples of a notable effect.
+_HIDDEN_RATIO_RANGE = (0.1, 2.0)
+# The intercept of the log odds, and the exponents of the edge share, the likelihood ratio and that multiple.
+_INTERCEPT, _SHARE_EXPONENT, _RATIO_EXPONENT, _HIDDEN_EXPONENT = 0.45, 0.5, 0.55, 2.0
 # A variable's rate of effects starts from this many effects among this many later variables.
 _PRIOR_EFFECT_COUNT, _PRIOR_VARIABLE_COUNT = 0.5, 8
 # A stronger effect says little about the rate of the effects that a test can miss.
@@ -37,8 +39,9 @@ def estimate_edge_probabilities(
     tests: Mapping[Pair, Test],
     repeats: Sequence[Test],
     residual_variances: Floats,
+    hidden_effects: Floats,
 ) -> Floats:
-    """Return [x, y] for each of `tests`. `residual_variances[y, x]` is that of x given the parents of y.
+    """Return [x, y] for each of `tests`. `Evidence` describes the two matrices.
 
     `repeats` are further tests of the same pairs, from the other rounds. Each has its own privacy noise.
     """
@@ -65,11 +68,13 @@ def estimate_edge_probabilities(
     effect_counts = np.bincount(x, is_dependent & (effects[: len(tests)] < _MAX_COUNTED_EFFECT), size)
     rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
     forward_shares = (orders.positions[:, x] < orders.positions[:, y]).mean(axis=0)
+    hidden_ratios = (hidden_effects[y, x] / notable_effects[: len(tests)]).clip(*_HIDDEN_RATIO_RANGE)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(
         _INTERCEPT
         + compute_log(forward_shares * rates[x] + (1 - forward_shares) * rates[y])
         + _SHARE_EXPONENT * compute_log(orders.edge_shares[x, y] + _MIN_EDGE_SHARE)
         + _RATIO_EXPONENT * compute_log(ratios[x * size + y])
+        + _HIDDEN_EXPONENT * compute_log(hidden_ratios)
     )
     return probabilities

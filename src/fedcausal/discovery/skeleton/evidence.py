@@ -11,6 +11,7 @@ from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alternative_sets
 from fedcausal.discovery.skeleton.edge_probabilities import estimate_edge_probabilities
+from fedcausal.discovery.skeleton.hidden_effects import measure_hidden_effects
 from fedcausal.discovery.skeleton.measured_sets import find_measured_sets
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
@@ -105,6 +106,19 @@ class Evidence:
         )
 
     @cached_property
+    def hidden_effects(self) -> Floats:
+        """[y, x]: the largest effect that the pooled matrix shows, given the parents or a similar set."""
+        uppers, positions = np.zeros((len(self.order),) * 2), self.orders.all_positions
+        for (x, y), test in self.tests.items():
+            uppers[y, x] = test.upper
+        return np.array(
+            [
+                measure_hidden_effects(self.summary, positions, y, self.parents[y], row)
+                for y, row in enumerate(uppers)
+            ]
+        )
+
+    @cached_property
     def edge_probabilities(self) -> Floats:
         """[x, y]: the probability of a notable edge. It is calibrated where `tests` shows independence."""
         family_tests = self.tester.run_tests(self.parent_keys)
@@ -116,7 +130,7 @@ class Evidence:
             and test.error < min(2 * deciding.error, 1)
         ]
         return estimate_edge_probabilities(
-            self.summary, self.orders, self.tests, repeats, self.residual_variances
+            self.summary, self.orders, self.tests, repeats, self.residual_variances, self.hidden_effects
         )
 
     @cached_property

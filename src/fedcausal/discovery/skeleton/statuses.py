@@ -12,7 +12,7 @@ from fedcausal.discovery.checks.coverage import COVERAGE_CHECKS
 from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.checks.pair_checks import CHECKS, Finding
 from fedcausal.discovery.checks.separations import find_separating_challenge
-from fedcausal.discovery.skeleton.bounds import measure_set_margins
+from fedcausal.discovery.skeleton.bounds import compute_bounds
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.parent_selection import Parents
 from fedcausal.discovery.support import check_support
@@ -34,7 +34,7 @@ class Skeleton:
     statuses: Mapping[Pair, Status]
     # The separating test of a separated pair, and for any other the test given the parents.
     tests: Mapping[Pair, Test]
-    # For each separated pair, a bound on its effect given the separating set and given the parents.
+    # For each separated pair, a bound on its direct effect.
     bounds: Mapping[Pair, float]
     # For each unresolved pair.
     findings: Mapping[Pair, Sequence[Finding[TestKey]]]
@@ -49,7 +49,7 @@ def decide_skeleton(
     for check in checks:
         for finding in check(evidence):
             findings[finding.pair].append(finding)
-    statuses, tests, bounds = dict[Pair, Status](), dict(evidence.tests), dict[Pair, float]()
+    statuses, tests = dict[Pair, Status](), dict(evidence.tests)
     for pair, test in evidence.tests.items():
         if evidence.knowledge.is_required[pair]:
             statuses[pair] = "adjacent"
@@ -62,15 +62,12 @@ def decide_skeleton(
             if test.verdict == Verdict.INDEPENDENT
             else find_separating_challenge(evidence, pair)
         ):
-            statuses[pair], tests[pair], bounds[pair] = "separated", separation, separation.upper
-            if (first := evidence.parent_tests[pair]).verdict != Verdict.UNTESTABLE:
-                bounds[pair] = max(separation.upper, first.upper)
+            statuses[pair], tests[pair] = "separated", separation
         else:
             statuses[pair] = "adjacent"
     unresolved = {pair: items for pair, items in findings.items() if statuses[pair] == "unresolved"}
-    margins, deviations = measure_set_margins(evidence, unresolved), np.sqrt(evidence.residual_variances)
-    for (x, y), bound in bounds.items():
-        bounds[x, y] = min(float((bound + margins[y, x]) / deviations[y, x]), 1.0)
+    separations = {pair: test for pair, test in tests.items() if statuses[pair] == "separated"}
+    bounds = compute_bounds(evidence, separations)
     # A challenge cannot overrule a dependence given the parents if it leaves the effect unbounded.
     for pair in [pair for pair, bound in bounds.items() if bound == 1]:
         if (first := evidence.tests[pair]).verdict == Verdict.DEPENDENT:

@@ -119,5 +119,5 @@ MIN_PLAUSIBLE_SHARE = 0.3
 # The effect that another set allows is its estimate plus this many errors.
 PRECISION_Z = 2.0
 # A pair is not separated while a notable edge has the first probability, and is tested from the second on.
-MAX_EDGE_PROBABILITY = 0.05
+MAX_EDGE_PROBABILITY = 0.06
 CANDIDATE_PROBABILITY = 0.005

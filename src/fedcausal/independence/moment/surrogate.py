@@ -78,3 +78,19 @@ def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -
     variances = matrix.diagonal() - (multiply(precision, cross) * cross).sum(axis=0)
     variances[conditioners] = 1 / precision.diagonal()
     return np.asarray((variances / matrix.diagonal())[starts[:-1]].clip(1e-4, 1))
+
+
+def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Floats:
+    """Return by variable the norm of its features' partial correlations with the main features of `y`,
+    given the rest of `given`.
+    """
+    matrix, conditioners = summary.get_matrix(y), summary.list_rows(sorted(given))
+    responses, cross = summary.list_rows([y])[: summary.bases[y].main_count], matrix[conditioners]
+    precision = invert(cross[:, conditioners])
+    slopes = multiply(precision, cross)
+    variances = (matrix.diagonal() - (slopes * cross).sum(axis=0)).clip(1e-6)
+    covariances = matrix[responses] - multiply(slopes[:, responses].T, cross)
+    squares = (covariances**2 / variances[responses, None]).sum(axis=0) / variances
+    explained = slopes[:, responses] ** 2 / precision.diagonal()[:, None]
+    squares[conditioners] = (explained / (explained + variances[responses])).sum(axis=1)
+    return np.sqrt(np.add.reduceat(squares, summary.correlations.starts[:-1]))
