@@ -112,9 +112,7 @@ def test_u_shaped_effect_is_kept_at_small_sites(name):
     assert "missed" not in find_errors(CASES[name], search_case(CASES[name], (5_000,) * 12).graph)
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param("fork_ceiling", marks=MARK_IMPRECISE), "fork_glasgow_score", "fork_sparse_counts"]
-)
+@pytest.mark.parametrize("name", ["fork_ceiling", "fork_glasgow_score", "fork_sparse_counts"])
 def test_tied_value_does_not_collapse_the_scale(name):
     result = search_case(CASES[name], MEDIUM)
     z_quantiles = result.inspector.load_engine().marginal_answers[0]["quantiles"][2]
