@@ -35,7 +35,7 @@ from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.export.formats import export_graph
 from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
-from fedcausal.protocol.errors import FedcausalError, InputError, UnavailableError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import remove_output, write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
@@ -439,8 +439,14 @@ class Client:
             Path(path), self._call_slow(endpoints.GET_DOSSIER, api.PairRequest(x, y), search_id=search_id)
         )
 
-    def download_results(self, search_id: str, output_directory: Path | str) -> Graph:
-        """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption."""
+    def download_results(
+        self, search_id: str, output_directory: Path | str, with_verifier: bool = False
+    ) -> Graph:
+        """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption.
+
+        With `with_verifier`, also write the wheel and the requirements that computed the graph to verifier/.
+        """
+        from fedcausal.evidence.bundle import verifier_files
         from fedcausal.evidence.bundle.archive import check_replacement
 
         graph = self.get_graph(search_id)
@@ -455,6 +461,19 @@ class Client:
             remove_output(Path(output_directory, name))
         for name, content in {"evidence.zip": evidence, **contents}.items():
             write_output(Path(output_directory, name), content)
+        verifier_files.remove_other_verifier(bundle_path := Path(output_directory, "evidence.zip"))
+        if with_verifier:
+            if not verifier_files.read_verifier_digests(bundle_path):
+                raise NotFoundError(
+                    f"the results are saved, but the release that published search {graph.search_id!r} "
+                    "stored no verifier; `fedcausal verify` names that release"
+                )
+            verifier_files.save_verifier(
+                bundle_path,
+                lambda name: self._call_slow(
+                    api.GET_VERIFIER_FILE, None, search_id=graph.search_id, file_name=name
+                ),
+            )
         return graph
 
     def _call(

@@ -74,6 +74,7 @@ ROUTES_BY_ROLE = {
         "GET /v1/graphs/{search_id}/report.html",
         "GET /v1/graphs/{search_id}/roster",
         "GET /v1/graphs/{search_id}/stability",
+        "GET /v1/graphs/{search_id}/verifier/{file_name}",
         "GET /v1/graphs/{search_id}/view",
         "GET /v1/official-settings",
         "GET /v1/populations",

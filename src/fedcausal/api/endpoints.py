@@ -458,6 +458,14 @@ GET_GRAPH_ROSTER: Endpoint[None, Roster] = Endpoint(
 GET_EVIDENCE_BUNDLE: Endpoint[None, bytes] = Endpoint(
     "GET", "/v1/graphs/{search_id}/evidence.zip", "Download a graph's evidence bundle", None, bytes, "viewer"
 )
+GET_VERIFIER_FILE: Endpoint[None, bytes] = Endpoint(
+    "GET",
+    "/v1/graphs/{search_id}/verifier/{file_name}",
+    "Download a file that the bundle's manifest names as its verifier",
+    None,
+    bytes,
+    "viewer",
+)
 GET_ROSTER: Endpoint[None, Roster] = Endpoint(
     "GET", "/v1/rosters/{roster_version}", "Get a roster", None, Roster, "viewer"
 )

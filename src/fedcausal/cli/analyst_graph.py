@@ -239,9 +239,12 @@ def show_stability(
 def download_graph(
     output_directory: Annotated[Path, typer.Option("--output", "-o", help="The directory to write to.")],
     search_id: Annotated[str, typer.Argument()] = "latest",
+    with_verifier: Annotated[
+        bool, typer.Option("--with-verifier", help="Also save the wheel and requirements that recompute it.")
+    ] = False,
     credential: CredentialOption = None,
 ) -> None:
     """Write a published graph's graph.json, report.html and evidence.zip."""
     from fedcausal.client import Client
 
-    print_line(repr(Client(credential).download_results(search_id, output_directory)))
+    print_line(repr(Client(credential).download_results(search_id, output_directory, with_verifier)))

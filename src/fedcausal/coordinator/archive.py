@@ -11,6 +11,7 @@ import msgspec
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
 from fedcausal.evidence.bundle.archive import GRAPH_NAME, KEYS_NAME, TEST_PREFIX, BundleReader, CohortKey
+from fedcausal.evidence.bundle.verifier_files import save_verifier
 from fedcausal.evidence.concealment import CONCEALED_FLAG, Concealment
 from fedcausal.evidence.local_graph import read_graph_file
 from fedcausal.evidence.verification.verifier import verify_bundle
@@ -29,7 +30,7 @@ _BUNDLE_NAME = "evidence.zip"
 
 
 def archive_searches(connection: Connection, finished_before: float, output_directory: Path) -> list[str]:
-    """Move published searches out of the cluster, as graph.json and evidence.zip. Return their ids.
+    """Move published searches out of the cluster, with their bundles and verifiers. Return their ids.
 
     The latest official graph stays. So does a search that cannot be copied whole: InputError names each
     such search, after all the others are moved.
@@ -133,6 +134,12 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
     write_atomically(bundle_path, content)
     with BundleReader(bundle_path) as bundle:
         write_atomically(directory / GRAPH_NAME, bundle.read_member(GRAPH_NAME))
+    save_verifier(
+        bundle_path,
+        lambda name: api.GET_VERIFIER_FILE.call(
+            connection, None, _EXPORT_TIMEOUT, search_id=search_id, file_name=name
+        ),
+    )
 
 
 def _read_archived_graphs(directory: Path) -> list[GraphDocument]:
@@ -179,5 +186,5 @@ def _check_bundle(path: Path, sites: Mapping[str, api.SiteStatus] | None) -> Non
                 "once it serves with release 0.4.0 or later. If it has left for good, revoke it"
             )
     for check in verify_bundle(path).checks:
-        if check.outcome == "failed" and check.name != "copy":
+        if check.outcome == "failed" and check.name not in ("copy", "verifier"):
             raise InputError(f"its bundle fails the check {check.name!r}: {check.problems[0]}")

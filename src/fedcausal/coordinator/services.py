@@ -159,6 +159,7 @@ class Services:
             published_at=status.finished_at,
             possibly_not_latest=possibly_not_latest,
             digest=publication.graph_digest,
+            verifier=tuple(publication.verifier.items()),
             roster_version=status.roster_version,
             roster=self.get_roster_view(status.roster_version, publication.test_segment_count),
             fit_digests=self.store.state.list_fit_digests(status.roster_version),

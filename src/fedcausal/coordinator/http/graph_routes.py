@@ -150,6 +150,15 @@ async def get_evidence_bundle(context: Context) -> Response:
     return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
 
 
+@router.serve(api.GET_VERIFIER_FILE, Consistency.QUORUM)
+async def get_verifier_file(context: Context) -> Response:
+    graph, name = await resolve_graph(context), context.path["file_name"]
+    if (digest := dict(graph.verifier).get(name)) is None:
+        raise NotFoundError(f"the verifier of search {graph.search_id!r} has no file {name!r}")
+    content = await context.node.store.log.read_segment(digest)
+    return Response(content, headers=_build_download_headers(name), media_type="application/octet-stream")
+
+
 @asynccontextmanager
 async def write_temporary_bundle(
     context: Context, graph: messages.GraphReference

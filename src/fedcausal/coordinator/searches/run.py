@@ -19,6 +19,7 @@ from fedcausal.coordinator.searches.planning import Planner, describe_plan_input
 from fedcausal.coordinator.searches.preparation import Preparation
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.signatures import record_signatures
+from fedcausal.coordinator.searches.verifier import record_verifier, start_verifier_build
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.exclusions import SitesChangedError, check_consent
 from fedcausal.coordinator.sites.service import SiteService
@@ -113,6 +114,7 @@ class SearchRun:
 
     async def _search_roster(self, roster: Roster, compute_slots: asyncio.Semaphore) -> None:
         self._tracker.update_progress(phase="queue", depth=None, pending_sites=())
+        verifier_build = start_verifier_build()
         async with compute_slots:
             graph = await SearchAttempt(
                 self._services, self._writer, self._tracker, self._status
@@ -120,6 +122,7 @@ class SearchRun:
         if graph is None:
             return
         content = await asyncio.to_thread(encode_pack, [graph])
+        await record_verifier(self._writer, await verifier_build)
         async with self._site_service.lock_offers(self._status.sites):
             await check_consent(self._store, roster)
             await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))

@@ -196,6 +196,8 @@ class Publication(msgspec.Struct, frozen=True):
     test_segment_count: int
     # The sites of every graph that its baseline descends from.
     baseline_sites: tuple[str, ...] = ()
+    # `State.verifier` at the publication.
+    verifier: dict[str, str] = {}
 
 
 class PreviousGraph(msgspec.Struct, frozen=True):
@@ -367,6 +369,8 @@ class State(msgspec.Struct):
     webhook: WebhookState | None = None
     # Since format 9. By name.
     populations: dict[str, PopulationRecord] = {}
+    # The segments with the wheel and the requirements of the last leader that published, by file name.
+    verifier: dict[str, str] = {}
     format_version: int = STATE_FORMAT_VERSION
 
     @property
@@ -453,7 +457,7 @@ class State(msgspec.Struct):
         )
 
     def collect_live_segments(self) -> set[str]:
-        digests = {self.dictionary_digest}
+        digests = {self.dictionary_digest, *self.verifier.values()}
         for plans in self.list_plan_states():
             digests.update(filter(None, [plans.digest]), plans.inputs.content_digests)
         for site in self.sites.values():
@@ -471,7 +475,7 @@ class State(msgspec.Struct):
             digests.update((fit.digest, fit.roster_digest) if fit.is_active else (fit.digest,))
         for search in self.searches.values():
             if search.publication:
-                digests.add(search.publication.graph_digest)
+                digests.update((search.publication.graph_digest, *search.publication.verifier.values()))
             if search.previous:
                 digests.update((search.previous.graph_digest, search.previous.roster_digest))
             digests.update(offer.digest for offer in search.baseline.values() if offer)

@@ -68,6 +68,8 @@ class GraphReference(msgspec.Struct, frozen=True):
     roster_version: str
     roster: RosterView
     fit_digests: tuple[str, ...] = ()
+    # As in the manifest.
+    verifier: tuple[tuple[str, str], ...] = ()
 
 
 class DeriveRound(Message, frozen=True):

@@ -231,6 +231,7 @@ class TaskRunner:
             irregular_names=irregular_names,
             plan_contents=self._channel.read_segments(plan_digests),
             fits=fits,
+            verifier=dict(task.graph.verifier),
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)

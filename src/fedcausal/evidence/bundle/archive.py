@@ -4,7 +4,7 @@ import io
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, TypeVar
 
@@ -79,6 +79,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     origin: Origin | None = None
     # With withheld sites: the variables that enter the tests with all their polynomials.
     irregular_names: tuple[str, ...] | None = None
+    # The SHA-256 digests, by file name, of the wheel and the requirements that computed the graph.
+    verifier: dict[str, str] = {}
 
 
 @dataclass(frozen=True)
@@ -98,6 +100,7 @@ class BundleContent:
     plan_contents: Iterable[bytes] = ()
     # The finished fits that apply to the roster and have no withheld site. `answers` has theirs too.
     fits: Sequence[Fit] = ()
+    verifier: dict[str, str] = field(default_factory=dict)
 
     @property
     def format_version(self) -> int:
@@ -122,6 +125,7 @@ def write_bundle(file: IO[bytes], content: BundleContent) -> None:
             withheld_sites=tuple(sorted(content.withheld_sites)),
             digests=digests,
             irregular_names=content.irregular_names,
+            verifier=dict(sorted(content.verifier.items())),
             origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement)
             if signing
             else None,

@@ -16,6 +16,7 @@ from fedcausal.evidence.bundle import archive as layout
 from fedcausal.evidence.bundle.archive import BundleReader, CohortKey
 from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME
 from fedcausal.evidence.bundle.stored_answers import CheckedAnswers, remove_sites
+from fedcausal.evidence.bundle.verifier_files import VERIFIER_DIRECTORY_NAME, list_verifier_problems
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.evidence.releases import describe_release, is_recomputable
@@ -76,6 +77,8 @@ def verify_bundle(path: Path, trusted_keys: TrustedKeys | None = None) -> Verifi
             checks += verifier.run_checks(trusted_keys)
             if path.name == "evidence.zip" and (copy_path := path.with_name(layout.GRAPH_NAME)).exists():
                 checks.append(verifier.check_graph_copy(copy_path))
+    if path.name == "evidence.zip" and any(path.with_name(VERIFIER_DIRECTORY_NAME).glob("*")):
+        checks.append(_check_verifier(path))
     outcome, conclusion = _conclude_checks(checks, subject, trusted_keys is not None)
     return VerificationReport(outcome, conclusion, bundle.manifest.roster_version, fingerprints, checks)
 
@@ -85,6 +88,8 @@ def _conclude_checks(checks: list[Check], subject: str, has_trusted_keys: bool) 
         cause = "the bundle was altered or is missing evidence"
         if failed_names == {"copy"}:
             cause = f"the {layout.GRAPH_NAME} beside the bundle is not the bundle's graph"
+        elif failed_names == {"verifier"}:
+            cause = "the verifier beside the bundle is not the one that the manifest names; do not install it"
         elif failed_names == {"keys"}:
             cause = "the bundle is signed with keys that the stewards' lines do not have"
         return "failed", f"FAILED: {cause}."
@@ -102,6 +107,18 @@ def _conclude_checks(checks: list[Check], subject: str, has_trusted_keys: bool) 
     if has_trusted_keys:
         return "verified", f"VERIFIED: {claim} what the sites and the cluster signed."
     return "consistent", f"CONSISTENT: {claim} the bundle's content.{advice}"
+
+
+def _check_verifier(bundle_path: Path) -> Check:
+    """It only hashes the files."""
+    try:
+        problems = list_verifier_problems(bundle_path)
+    except InputError as error:
+        problems = [str(error)]
+    directory = bundle_path.with_name(VERIFIER_DIRECTORY_NAME)
+    return build_check(
+        "verifier", f"{directory} holds the wheel and requirements that the manifest names", problems
+    )
 
 
 def _check_members(bundle: BundleReader) -> Check:

@@ -238,7 +238,7 @@ class PublishGraph(Command, frozen=True):
         if departed := sorted(filter(state.has_left, {*search.status.sites, *baseline_sites})):
             raise ConflictError(f"sites {departed} left before the graph was published")
         segment_count = len(state.rosters[self.roster_version].test_segments)
-        search.publication = Publication(self.graph_digest, segment_count, baseline_sites)
+        search.publication = Publication(self.graph_digest, segment_count, baseline_sites, state.verifier)
         search.status = replace(search.status, progress=self.progress)
         state.unsealed_searches.add(self.search_id)
         _finish_search(state, search, "published")

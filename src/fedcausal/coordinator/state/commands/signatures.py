@@ -20,6 +20,17 @@ class RecordBundleKey(Command, frozen=True):
             state.bundle_key = self.key
 
 
+class RecordVerifier(Command, frozen=True):
+    """The graphs that are published from now on name these segments."""
+
+    digests: dict[str, str]
+
+    needs_upgrade: ClassVar[bool] = True
+
+    def apply(self, state: State) -> None:
+        state.verifier = self.digests
+
+
 class RecordCohortSignatures(Command, frozen=True):
     # By site, then by cohort id.
     signatures: dict[str, dict[str, bytes]]
