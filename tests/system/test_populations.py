@@ -6,6 +6,7 @@ import json
 import pandas as pd
 import pytest
 
+from fedcausal.api.endpoints import GET_METRICS
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph
@@ -90,6 +91,9 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     )
     wait_until(lambda: "site approve --population" in client.get_search("older").pause_reason)
     assert list_spent_rhos(client) == initial_rhos
+    assert 'site_needs_approval{site="site0"} 1.0' in GET_METRICS.call(deployment.connect()).decode()
+    status = run_fedcausal("site", "status", deployment.cluster.sites["site0"].directory).stdout
+    assert "--population older_diabetics" in status
     client.cancel_search("older")
     assert TITLE in approve_sites(deployment, "--population", "older_diabetics,non_diabetics,oldest")
     assert "2 of 2" in run_analyst_command(deployment, "population", "list")
@@ -107,6 +111,7 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     graph = decode_graph((results / "graph.json").read_bytes())
     assert graph.population.format_title() == TITLE
     assert client.list_official_settings() == []
+    assert TITLE in run_analyst_command(deployment, "describe", results)
     for site in client.get_population("older_diabetics").sites:
         records = pd.read_parquet(study_directory / f"sites/{site.name}.parquet").query(
             "age >= 60 and diabetes"

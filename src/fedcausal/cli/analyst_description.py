@@ -49,7 +49,7 @@ def describe_command(
         if output_format == "csv":
             typer.echo(format_csv([ROW_COLUMNS, *description.list_rows()]).encode(), nl=False)
         else:
-            print_line(source.title, style="bold")
+            print_line(source.document.format_title(source.title), style="bold")
             print_table(wording.list_headings(description), wording.format_rows(description))
             print_line()
             for name, text in {item.variable: item.description for item in description.summaries}.items():

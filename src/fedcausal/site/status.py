@@ -5,14 +5,15 @@ from collections.abc import Iterator
 
 import msgspec
 
-from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.api.site_messages import Study, compute_dictionary_digest
 from fedcausal.privacy.ledger import LedgerError
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import get_epoch
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
+from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.site.calendar_report import build_calendar
 from fedcausal.site.lifecycle.calendar_updates import Forecast, build_forecast
-from fedcausal.site.lifecycle.snapshots import fetch_dictionary
+from fedcausal.site.lifecycle.snapshots import fetch_study
 from fedcausal.site.lifecycle.state import SiteConfig
 from fedcausal.site.reports import build_ledger_report
 from fedcausal.site.storage.directory import LockedError, SiteDirectory
@@ -38,10 +39,10 @@ class SiteReport(msgspec.Struct, frozen=True):
 
 
 def build_site_report(directory: SiteDirectory, timeout: float) -> SiteReport:
-    config, steps, spent_rho, dictionary = directory.read_config(), [], None, None
+    config, steps, spent_rho, study = directory.read_config(), [], None, None
     directory.read_keys()
     try:
-        dictionary = fetch_dictionary(directory.path, timeout)
+        study = fetch_study(directory.path, timeout)
         ledger = build_ledger_report(directory.path)
         spent_rho = ledger.spent_rho
         steps += [Step("spending_unconfirmed", warning) for warning in ledger.warnings]
@@ -53,10 +54,11 @@ def build_site_report(directory: SiteDirectory, timeout: float) -> SiteReport:
         steps.append(Step("coordinator_unavailable", cause))
     except LedgerError as error:
         steps.append(Step("spending_unconfirmed", str(error), _format_command(directory, "confirm-spending")))
-    if step := _find_blocking_step(directory, config, dictionary):
+    if step := _find_blocking_step(directory, config, study.dictionary if study else None):
         steps.append(step)
     else:
         steps += _iterate_calendar_steps(directory, build_forecast(directory, config))
+        steps += _iterate_population_steps(directory, config, study) if study else ()
     if not (is_serving := _is_serving(directory)) and not config.is_withdrawn:
         steps.append(Step("not_serving", "The service is not running.", _format_command(directory, "serve")))
     steps.sort(key=lambda step: not step.is_required)
@@ -82,6 +84,12 @@ def _find_blocking_step(
         return Step("needs_recovery", cause, _format_command(directory, "recover"))
     if (snapshot := config.newest_snapshot) is None:
         return Step("no_snapshot", "No export is frozen.", snapshot_command)
+    if dictionary and (mismatch := find_study_mismatch(dictionary.study_digest, snapshot.extraction)):
+        return Step(
+            "other_study_file",
+            f"A new export is needed: {mismatch}.",
+            _format_command(directory, "snapshot", "STUDY_FILE --omop URL"),
+        )
     if config.approval is None or config.list_changed_variables(snapshot.dictionary):
         return Step("not_approved", "The export is not approved.", approve_command)
     if dictionary and (changed_names := config.list_changed_variables(dictionary)):
@@ -125,6 +133,14 @@ def _iterate_calendar_steps(directory: SiteDirectory, forecast: Forecast) -> Ite
             _format_command(directory, "approve", "--lifetime-rho RHO --years YEARS"),
             False,
         )
+
+
+def _iterate_population_steps(directory: SiteDirectory, config: SiteConfig, study: Study) -> Iterator[Step]:
+    for population in study.populations:
+        if config.approval and population.name not in config.approval.population_names:
+            cause = f"Population {population.format_title()} is not approved, so its searches lack this site."
+            command = _format_command(directory, "approve", f"--population {shlex.quote(population.name)}")
+            yield Step("population_not_approved", cause, command, False)
 
 
 def _is_serving(directory: SiteDirectory) -> bool:

@@ -56,13 +56,19 @@ def iterate_search_conditions(state: State, stale_after: float, now: float) -> I
 
 async def list_site_conditions(store: Store) -> list[Condition]:
     conditions, state = [], store.state
+    awaited_names = {
+        site.name
+        for search in state.iterate_active_searches()
+        for site in search.status.excluded_sites
+        if search.status.state == "paused" and site.reason == "population_not_approved"
+    }
     for name, site in list(state.sites.items()):
         if site.offer and not state.has_left(name):
             offer = await store.read_offer(site.offer.digest)
             is_approved = offer.status != "not_approved" and await store.has_approved(
                 offer, state.dictionary_digest
             )
-            if not is_approved and not offer.recovery_reason:
+            if name in awaited_names or not (is_approved or offer.recovery_reason):
                 conditions.append(Condition("approval_needed", name))
             if is_budget_low(offer, site.spent_rho):
                 conditions.append(Condition("budget_low", name))

@@ -68,6 +68,8 @@ class VariableSummary(msgspec.Struct, frozen=True, kw_only=True):
 
 class Description(msgspec.Struct, frozen=True, kw_only=True):
     roster_version: str
+    # The name and definition of the graph's population. Empty for all records.
+    population: str
     # As in the request.
     by_site: bool
     by: str

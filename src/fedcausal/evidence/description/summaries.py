@@ -55,6 +55,7 @@ def describe_variables(
     all_marginals = (item for items in marginals.values() for item in items)
     return Description(
         roster_version=roster.version,
+        population=dictionary.population.format_title() if dictionary.population else "",
         by_site=request.by_site,
         by=request.by,
         summaries=tuple(summaries),

@@ -35,6 +35,8 @@ def list_caveats(description: Description) -> list[str]:
         "± is about one standard deviation of the privacy noise. A range covers counts that are too small "
         "for a site to release."
     ]
+    if description.population:
+        caveats.insert(0, f"All numbers are of population {description.population}.")
     if description.by:
         caveats.append("SMD is the standardized difference from the first group. Nothing is adjusted.")
     if description.withheld_sites:
