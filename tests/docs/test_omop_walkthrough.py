@@ -14,16 +14,17 @@ from tests.support.manual import Terminal, list_blocks, wait_until
 PAGE = "docs/omop.md"
 SITE_NAMES = ("north", "south", "west")
 CELECOXIB, DICLOFENAC, ULCER, BLEEDING, HAEMOGLOBIN = 1118084, 1124300, 4027663, 192671, 3000963
+# From the age of 65. Younger patients have the inverse.
 HAZARD_RATIO = 0.5
 
 
 def generate_tables(seed, uses_grams_per_litre, count=60_000):
-    """Patients with an ulcer get celecoxib and bleed more often, so the crude hazard ratio is near 0.8."""
+    """Patients with an ulcer get celecoxib and bleed more often, which confounds the hazard ratio."""
     generator, ids = np.random.default_rng(seed), np.arange(count)
     index_days, ages = generator.integers(18_263, 18_627, count), generator.integers(30, 95, count)
     has_ulcer = generator.random(count) < 0.1 + 0.3 * ages / 100
     is_treated = generator.random(count) < np.where(has_ulcer, 0.75, 0.3)
-    hazards = 0.0004 * np.where(has_ulcer, 3, 1) * np.where(is_treated, HAZARD_RATIO, 1)
+    hazards = 0.0004 * np.where(has_ulcer, 3, 1) * HAZARD_RATIO ** (is_treated * np.where(ages >= 65, 1, -1))
     bleeding_days = index_days + np.ceil(generator.exponential(1 / hazards)).astype(int)
     genders = generator.choice([omop_tables.MALE, omop_tables.FEMALE], count)
     values = generator.normal(14.5 - 1.5 * (genders == omop_tables.FEMALE) - has_ulcer, 1.2).round(1)
@@ -56,9 +57,9 @@ def run_block(terminal, block):
     return [terminal.run_command(line) for line in block.replace("\\\n", "").splitlines()]
 
 
-def test_three_databases_give_a_verified_graph_and_a_hazard_ratio(tmp_path, monkeypatch):
+def test_three_databases_give_a_verified_graph_and_a_hazard_ratio_in_a_population(tmp_path, monkeypatch):
     [study_text] = list_blocks(PAGE, "toml")
-    operator_block, steward_block, analyst_block = list_blocks(PAGE, "sh")
+    operator_block, population_block, steward_block, analyst_block = list_blocks(PAGE, "sh")
     (tmp_path / "study.toml").write_text(study_text)
     monkeypatch.setenv("PGPASSWORD", PASSWORD)
     with start_postgresql() as server, Terminal(tmp_path) as machines:
@@ -71,6 +72,8 @@ def test_three_databases_give_a_verified_graph_and_a_hazard_ratio(tmp_path, monk
             machines.start_service(
                 f"fedcausal coordinator serve cluster/replicas/replica-{number} --threads 2"
             )
+        shutil.copy(tmp_path / "cluster" / "credentials" / "alice.json", tmp_path)
+        run_block(machines, population_block)
 
         def start_site(name):
             (directory := tmp_path / name).mkdir()
@@ -88,15 +91,17 @@ def test_three_databases_give_a_verified_graph_and_a_hazard_ratio(tmp_path, monk
 
         with ThreadPoolExecutor() as pool:
             (tmp_path / "keys.txt").write_text("".join(pool.map(start_site, SITE_NAMES)))
-        shutil.copy(tmp_path / "cluster" / "credentials" / "alice.json", tmp_path)
         *_, verification, effect = run_block(machines, analyst_block)
         assert "VERIFIED" in verification
         assert "vocabulary 'v5.0 30-AUG-26', cut-off date 2026-06-30" in " ".join(verification.split())
-        machines.run_command("fedcausal dossier celecoxib gi_bleed")
+        machines.run_command("fedcausal dossier celecoxib gi_bleed -g older")
         assert "cut-off date 2026-06-30" in (tmp_path / "dossier.html").read_text()
         ratio = re.search(r"Hazard ratio of gi_bleed for celecoxib[^:]*: ([0-9.]+)", effect)
+        assert "age >= 65" in effect
         assert abs(float(ratio[1]) - HAZARD_RATIO) < 0.1, effect
-        assert "celecoxib --> gi_bleed" in machines.run_command("fedcausal graph show").replace("o->", "-->")
+        assert "celecoxib --> gi_bleed" in machines.run_command("fedcausal graph show older").replace(
+            "o->", "-->"
+        )
 
         (tmp_path / "study.toml").write_text(study_text.replace("[-inf, -1]", "[-365, -1]"))
         machines.run_command(

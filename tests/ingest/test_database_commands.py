@@ -8,13 +8,16 @@ from datetime import date
 import numpy as np
 import pyarrow.csv
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedcausal.api.bundle_signing import verify_cohort
 from fedcausal.coordinator.searches.steps import SiteView, decide_step
+from fedcausal.evidence.bundle.archive import CohortKey
+from fedcausal.evidence.verification.signature_checks import check_cohorts
 from fedcausal.ingest.omop.study_dictionary import load_dictionary
 from fedcausal.ingest.sources.database import connect_database
 from fedcausal.protocol.extraction import Extraction
+from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import write_export
 from tests.support import omop_tables
@@ -81,6 +84,13 @@ def test_offer_signs_the_extraction_and_another_digest_excludes_the_site(
     assert exclusion.reason == "other_study_file"
     assert dictionary.study_digest[:12] in exclusion.detail and other.study_digest[:12] in exclusion.detail
 
+    # A bundle fails verification if its roster includes the site nevertheless.
+    pinned = RosterCohort(**asdict(cohort), noisy_record_count=6000)
+    keys = [CohortKey("north", cohort.cohort_id, offer.public_key, signature)]
+    for required, expected_outcome in ((dictionary, "passed"), (other, "failed")):
+        roster = Roster(required, (RosterSite("north", (pinned,)),))
+        assert check_cohorts(keys, roster, needs_signatures=True).outcome == expected_outcome
+
 
 def test_only_an_equal_extraction_keeps_the_cohort_id(site, coordinator, freeze_study):
     assert freeze_study().exit_code == run_command("site", "approve", site.path, "--yes").exit_code == 0
@@ -111,6 +121,17 @@ def test_study_file_admits_no_other_source(site, study_path, freeze_study, tmp_p
     assert_refused(freeze_study("--save-export", export_path), "a new .parquet file")
     (tmp_path / "study.mapping.toml").write_text('patient_id = "person_id"\nvariables.age.scale = 12')
     assert_refused(freeze_study(), "only missing, valid and out_of_bounds")
+
+
+def test_heap_at_the_horizon_is_no_missing_value_code(site, study_path, tmp_path):
+    tables, ids = generate_tables(), np.arange(6000)
+    tables |= omop_tables.build_periods(ids, [18_000] * 6000, [20_500] * 6000)
+    tables |= omop_tables.build_records("death", ids[:600], [0] * 600, 19_001 + ids[:600] % 90)
+    definition = 'variables.death = { aggregate = "time_to_first", domain = "death", window = [1, 999] }'
+    study_path.write_text(STUDY + definition)
+    url = create_duckdb_file(tmp_path / "omop.duckdb", tables)
+    result = run_command("site", "snapshot", site.path, study_path, "--omop", url, "--dictionary", study_path)
+    assert result.exit_code == 0, result.stderr
 
 
 @pytest.mark.parametrize("is_saved", [True, False])

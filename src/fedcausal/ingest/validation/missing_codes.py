@@ -130,6 +130,11 @@ def check_missing_codes(
 def _resolve_mapping(source: MappedSource, variable: Variable) -> VariableMapping:
     """Return the variable's mapping, with each `valid` value also as a short SAS number holds it."""
     mapping = source.mapping.resolve_variable(variable)
+    # Administrative censoring gives a follow-up time a heap at its horizon, which can be 999.
+    horizons = {item.horizon for item in source.dictionary.follow_ups if item.time == variable.name}
+    mapping = replace(
+        mapping, valid=(*mapping.valid, *((x - mapping.offset) / mapping.scale for x in horizons))
+    )
     bit_counts = {part.get_stored_bit_count(part.variable_columns[variable.name]) for part in source.parts}
     truncations = (list_truncations(value, bit_count) for value in mapping.valid for bit_count in bit_counts)
     return replace(mapping, valid=tuple(set(mapping.valid).union(*truncations)))
