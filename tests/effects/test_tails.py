@@ -64,6 +64,7 @@ def test_adjusted_difference_allows_for_far_suppressed_levels():
     study, expected = create_study(draw_columns, discrete_type="ordinal"), 0.97 * 1.8 - 0.99 * 1.4 + 0.02 * 18
     [effect] = study.fit_effects("frail", "days", ["male"])
     assert effect.combined.lower < expected < effect.combined.upper < math.inf
+    assert "counts each rare level of days as the nearest common one" in effect.sentence
     check_free_effect(study, "frail", "days", ["male"], expected)
 
 

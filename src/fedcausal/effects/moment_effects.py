@@ -53,6 +53,7 @@ class _Contrast(NamedTuple):
     # The variable whose extreme values leave the contrast without an estimate.
     clipped_name: str = ""
     outcome_share: float = 0.0
+    notes: tuple[str, ...] = ()
 
 
 class MomentEstimator:
@@ -181,9 +182,9 @@ class MomentEstimator:
                     is_usable &= regression.bound_clipped_shares(side, scale) <= _MAX_CLIPPED_SHARE
                 variances = np.where(is_usable, variances, np.inf)
                 slopes = Estimates(step * values, step**2 * variances, step * biases)
-                yield _Contrast(
-                    "slope", wording.describe_difference(y), label, slopes, is_usable, clipped_name
-                )
+                notes = (wording.describe_suppressed_levels(outcome),) * bool(tail_biases.any())
+                title = wording.describe_difference(y)
+                yield _Contrast("slope", title, label, slopes, is_usable, clipped_name, notes=notes)
 
     def _combine_cohorts(
         self, scope: Scope, contrast: _Contrast, rows: NDArray[np.intp], record_counts: Array
@@ -218,7 +219,7 @@ class MomentEstimator:
             sentence="",
             contrast=contrast.label,
         )
-        return complete_effect(effect, contrast.outcome_share)
+        return complete_effect(effect, contrast.outcome_share, contrast.notes)
 
 
 def _assess_clipping(

@@ -75,7 +75,9 @@ def build_effects(
 ) -> Iterator[Effect]:
     """Yield the contrasts that some cohort estimates. `absent_sites` are those without any of `estimates`."""
     question, names = estimand.question, sorted({item.cohort.site for item in estimates})
-    p_value = _test_interaction(estimand, estimates)
+    p_value, notes = _test_interaction(estimand, estimates), list(estimand.notes)
+    if any(any(item.cohort.tail_biases) for item in estimates):
+        notes.append(wording.describe_suppressed_levels(question.outcome))
     for index, contrast in enumerate(estimand.contrasts):
         if not (intervals := combine_contrast(estimates, np.eye(len(estimand.contrasts))[index])):
             continue
@@ -108,7 +110,7 @@ def build_effects(
             contrast=contrast.label,
             interaction_p_value=p_value,
         )
-        yield complete_effect(effect, estimand.outcome_share, estimand.notes)
+        yield complete_effect(effect, estimand.outcome_share, notes)
 
 
 def _allow_for_small_cell(

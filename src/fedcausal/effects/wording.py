@@ -95,6 +95,13 @@ def describe_complete_cases(names: Sequence[str]) -> str:
     return f"It covers only the records that also have {join_some_names(names)}."
 
 
+def describe_suppressed_levels(name: str) -> str:
+    return (
+        f"The estimate counts each rare level of {isolate_name(name)} as the nearest common one; "
+        "the interval allows for their true values."
+    )
+
+
 def describe_calibration(calibrated: Interval, control_names: Sequence[str]) -> str:
     return f"Calibrated by {join_some_names(control_names)}: {format_interval(calibrated)}."
 
