@@ -33,3 +33,6 @@ A charge's requester is in the site's signed ledger entry, not in this trail. Th
 |---|---|---|
 | 5 of 3 s | 16.2% | 4.0% |
 | 15 of 2 s | 9.3% | 4.1% |
+| 60 of 1 s | 2.3% | 1.2%, with a standard error of 2.6% |
+
+The runs without the recording still pay for the idle trail: each replica polls each peer twice a second, and each request allocates its audit object.

@@ -152,6 +152,18 @@ def test_flood_is_counted_and_leaves_other_sources_their_entries():
     assert refusals.admit_entry(create_entry("", status=401), 60.0)
 
 
+def test_replica_records_the_start_of_a_flood_and_counts_the_rest(tmp_path):
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        for index in range(500):
+            assert send_request(cluster, "GET", f"/v1/searches/{index}", "wrong").status_code == 401
+        send_request(cluster, "GET", "/v1/cluster/state", cluster.analyst.credential.token)
+        records = run_audit(cluster, "--json", "--outcome=refused").decode_json()["records"]
+    flood = [record for record in records if not record["identity"]]
+    assert sum(record["count"] for record in flood) == 500
+    assert limiter.SOURCE_BURST_COUNT < len(flood) < limiter.SOURCE_BURST_COUNT + 10
+    assert [record["path"] for record in records if record["identity"]] == ["/v1/cluster/state"]
+
+
 def test_refusals_over_their_quota_displace_no_entry(tmp_path):
     async def run_flood():
         trail = AuditTrail(tmp_path, "replica-1", 100_000, list)

@@ -23,6 +23,10 @@ class Caller(NamedTuple):
     expires_at: float | None
     is_suspended: bool
 
+    @property
+    def is_expired(self) -> bool:
+        return self.expires_at is not None and self.expires_at <= time.time()
+
 
 def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str:
     """Return an empty string if the request has neither a token nor a valid proof of one."""
@@ -66,7 +70,7 @@ def authenticate_caller(state: State, token_hash: str) -> Caller:
         raise UnavailableError(f"{ROLLBACK_SUMMARY}, which may include this token. {ROLLBACK_REMEDY}")
     if caller is None:
         raise UnauthenticatedError("the token is unknown, replaced or revoked")
-    if caller.expires_at is not None and caller.expires_at <= time.time():
+    if caller.is_expired:
         expiry = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(caller.expires_at))
         raise UnauthenticatedError(f"the token of {caller.name!r} expired at {expiry}")
     if caller.is_suspended:

@@ -34,7 +34,7 @@ async def report_position(context: Context, report: WitnessReport) -> WitnessRep
     node = context.node
     await context.confirm_quorum()
     caller = find_caller(context.state, context.token_hash)
-    witness = caller.name if caller else ""
+    witness = caller.name if caller and not caller.is_expired else ""
     position = _verify_position(node, report.position, has_token=bool(witness))
     if position is None:
         authenticate_caller(context.state, context.token_hash)
