@@ -219,9 +219,9 @@ def test_replacing_a_schedule_gives_no_right_to_cancel_its_search(replica):
     replica.commit(searches.SubmitScheduledSearch("nightly", "second", replica.time + 2))
     search = replica.state.searches["first"]
     assert search.is_active
-    _check_may_cancel(replica.state, "alice", search)
+    _check_may_cancel("alice", search, is_admin=False)
     with pytest.raises(AuthorizationError, match="only 'alice'"):
-        _check_may_cancel(replica.state, "bob", search)
+        _check_may_cancel("bob", search, is_admin=False)
 
 
 def create_maintenance(replica):

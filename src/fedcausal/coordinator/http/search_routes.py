@@ -122,7 +122,7 @@ async def get_search(context: Context, request: api.StatusRequest) -> api.Search
 async def cancel_search(context: Context) -> api.CancelOutcome:
     search_id = context.path["search_id"]
     await context.confirm_quorum()
-    _check_may_cancel(context, context.state.get_search(search_id))
+    _check_may_cancel(context.caller, context.state.get_search(search_id), context.has_role("admin"))
     await context.commit(commands.CancelSearch(search_id, context.caller))
     logger.info("cancellation requested", extra={"caller": context.caller, "search_id": search_id})
     status = _get_status(context)
@@ -134,10 +134,10 @@ async def cancel_search(context: Context) -> api.CancelOutcome:
     return api.CancelOutcome(**asdict(status), is_too_late=is_too_late, detail=detail)
 
 
-def _check_may_cancel(context: Context, search: SearchRecord) -> None:
+def _check_may_cancel(caller: str, search: SearchRecord, is_admin: bool) -> None:
     status = search.status
     owner = search.scheduled_by or status.submitted_by
-    if context.caller != owner and not context.has_role("admin"):
+    if caller != owner and not is_admin:
         raise AuthorizationError(f"only {owner!r} or an admin may cancel search {status.search_id!r}")
 
 
