@@ -32,7 +32,7 @@ A subset of the parents may still allow 0.06, for hidden confounders, unless a d
 | The adjustment by a parent that may be later | 1,237 | |
 | Four further features | 1,189 | |
 
-`edge_probabilities.py` has the first three. The next table has clear edges separated and false `unresolved` pairs from this check, both in percent, at a threshold of 0.05.
+`edge_probabilities.py` has the first three, and [a fourth](#the-fourth-feature). The next table has clear edges separated and false `unresolved` pairs from this check, both in percent, at a threshold of 0.05.
 
 | | 40 variables | 120 | 300 |
 |---|---|---|---|
@@ -50,26 +50,84 @@ So no rule on the existing tests reached 1% at 40 or 300 variables. More measure
 Together with a third less noise on rare pairs in the moments, these gave 1.0% to 1.3% at 40 variables and 0.3% to 0.6% at 120. The result is calibrated:
 of the pairs with a probability of 0.01 to 0.02, 0.02 to 0.05 and 0.05 to 0.1, the shares with a clear edge were 1.2%, 3.2% and 9.5%.
 
-**At 300 variables and 10 million rows the limit is out of reach at this price.** Most missed edges join two rare conditions, with a z-score of 2 to 3.5 under the noise, among 44,000 pairs.
+### The fourth feature
 
-| Threshold | 0.05 | 0.03 | 0.02 | 0.01 | 0.005 |
+A second study had 40 tuning seeds of 40 variables, 6 of 120 and 1 of 300, each at both prices, and about 70 features. Only one lowered the negative log likelihood by over 2%:
+the **hidden effect** of [the bound](#the-bound), over a notable effect. The table has the percent of the clear edges that are `separated` when this check lists as many false pairs as 4% of the true edges.
+
+| Model | 40, run | 40, quarterly | 120, run | 120, quarterly | 300, run | 300, quarterly |
+|---|---|---|---|---|---|---|
+| Three features | 1.20 | 4.74 | 0.10 | 0.78 | 1.80 | 7.30 |
+| **With the hidden effect** | 1.02 | 4.14 | 0.05 | 0.93 | 1.68 | 6.96 |
+| Also the common neighbours | 0.97 | 4.14 | 0.05 | 0.88 | 1.80 | 7.30 |
+| Gradient boosting on all features, cross-validated | 0.95 | 4.46 | 0.00 | 0.59 | 1.68 | 6.29 |
+
+These gave nothing: the study's share of positive effects as a prior on the sign, the pooled partial correlation as a further test, and the degrees of both ends.
+One probability for all pairs without a dependence, in place of the other checks, gained under a tenth. The pairs that those checks list have a clear edge about as often as those at this check's threshold.
+
+The threshold is 0.06, where studies of 40 variables are near both limits at the price of a run. Each cell of the trade-off has the clear edges `separated` and all false `unresolved` pairs, in percent,
+for the model with the common neighbours.
+
+| Threshold | 0.1 | 0.07 | 0.05 | 0.03 |
+|---|---|---|---|---|
+| 40 variables, run | 1.2, 15 | 1.0, 16 | 0.8, 18 | 0.7, 23 |
+| 40 variables, quarterly | 3.9, 20 | 3.3, 23 | 2.8, 28 | 2.0, 38 |
+| 120 variables, run | 0.2, 11 | 0.2, 12 | 0.1, 12 | 0.1, 13 |
+| 120 variables, quarterly | 1.0, 12 | 0.9, 13 | 0.9, 14 | 0.6, 18 |
+| 300 variables, run | 2.1, 10 | 2.0, 11 | 1.9, 12 | 1.6, 15 |
+| 300 variables, quarterly | 7.3, 18 | 7.3, 20 | 6.4, 23 | 5.3, 32 |
+
+### Where both limits cannot hold
+
+`python -m experiments.separation_limit` gives an oracle the precision of the search's tests. It also has the true sets, no bias, the true tiers and the true distribution of the effects, and needs no pair for any other doubt.
+By the Neyman-Pearson lemma, no rule on those z-scores does better.
+
+| | 40, run | 40, quarterly | 120, quarterly | 300, run | 300, quarterly |
 |---|---|---|---|---|---|
-| Clear edges `separated` | 2.5% | 2.1% | 1.8% | 1.5% | 0.9% |
-| False `unresolved` pairs from this check, of the true edges | 1.7% | 4.3% | 6.6% | 13% | 34% |
+| Clear edges `separated`, with 15% false `unresolved` pairs | 0.06% | **1.25%** | 0.11% | 0.35% | **3.7%** |
+| False `unresolved` pairs, with 1% `separated` | 0.3% | **20%** | 0.1% | 0.6% | **290%** |
+
+**So at the quarterly price, no rule on these tests meets both limits at 40 variables and 200,000 rows, or at 300 variables and 10 million.** An edge is clear by its z-score without noise, and half of the missed edges at 300 variables
+have an expected z-score under 2 with it. An oracle that also had the pooled matrix without its bias would reach 0.65% at 40 variables, and 3.2% at 300. Sites of those sizes do not export quarterly by default.
+
+At the price of a run and 300 variables, the oracle meets both limits and the method does not. Half of its missed edges have an expected z-score over 3.4, and are cancelled by a wrong or incomplete set. That remains open.
 
 ## The bound
 
-| Bound | True edges above it, of 451 | Its width at the 90th percentile |
-|---|---|---|
-| That of the tests | 84 | 1 |
-| Divided by the residual deviation of the earlier end | 71 | 1.07 |
-| Also plus the adjustment by a parent that some order puts later | 38 | 1.25 |
-| Or by a parent that depends on the earlier end | 33 | 1.15 |
-| Or by any parent | 28 | 3.8 |
+A test bounds the effect given its set. The direct effect is that given the true causes, and `hidden_effects.py` covers the difference: it takes the pooled partial correlation of all features of the pair,
+given each set that has one variable more or less than the parents. A set counts if its share of the sampled orders, times the test's bound over its effect, exceeds 0.002. That product is about the probability of the cancellation.
 
-`bounds.py` divides by the deviation, and adds the adjustment by a doubtful parent: one that follows both ends in a tenth of the samples, or that depends on the earlier end and has an unresolved edge.
-Without the tenth, one sample gave a plain chain a bound of 0.35, where its test had 0.028. With the stricter check, about one in ten of the separated true edges still exceeds its bound.
-Those are cancellations that every sampled order accepts, and seasons. **The bound holds given the set. It is no guarantee for the direct effect.**
+The table has the 246 separated true edges of 37 tuning studies. The width is relative to the test's bound over the residual deviation of the earlier end.
+
+| The bound also covers | True edges above it | Median width | 90th percentile |
+|---|---|---|---|
+| Nothing | 25 | 1 | 1 |
+| The adjustment by a doubtful parent, as in release 0.8.0 | 18 | 1 | 1.06 |
+| All pooled features, given the parents | 16 | 1.02 | 1.31 |
+| The unadjusted correlation | 14 | 1.41 | 3.6 |
+| The parents in 95% of the sampled graphs | 7 | 1.07 | 1.48 |
+| One change that a tenth of the orders allow | 8 | 1.09 | 1.54 |
+| **One change with a probability over 0.002** | 3 | 1.12 | 1.69 |
+| Any one change | 2 | 1.49 | 3.4 |
+
+In 20 draws each, the bound of a cancelled effect of 0.34 was 0.34 or 0.35, and that of a plain chain at most 0.02. The cost is that two causes of one effect get a wide bound if the orders cannot exclude a cancellation.
+
+A derived variable had a bound of 0 with every earlier variable, also with its own effect when the order was wrong. It is now tested as a cause of that variable.
+
+On seeds from 301, 10 of 397 separated true edges exceed their bound, where release 0.8.0 had 30 of 382 on other seeds. In 7 of the 10, the effect has a hidden cause, and the benchmark's true effect is that given it.
+No set of observed variables shows such an effect, so **that is a limit of any method**: the distribution is that of a graph without the edge. The other three lack two or more weak causes, or exceed the bound by 2%.
+
+## Support of an unresolved pair
+
+A replicate without a verdict counted half, and a doubted separation had a support near 0. Such replicates now count with a weight of 0.2, plus 0.35 times the sum of the share of the sampled graphs and the probability of a notable edge.
+The table has the `unresolved` pairs of 44 clinical tuning studies, on which the two constants were chosen.
+
+| Support | Under 0.3 | To 0.45 | To 0.6 | To 0.8 | Above | Brier score |
+|---|---|---|---|---|---|---|
+| Before: mean support, and share with an edge | 0.07, 39% | 0.36, 67% | 0.50, 79% | 0.70, 98% | 0.98, 92% | 0.27 |
+| Now | 0.23, 26% | 0.36, 54% | 0.53, 44% | 0.70, 74% | 0.90, 91% | 0.16 |
+
+In 60 random networks of 15 variables, the Brier score fell from 0.29 to 0.12. Most of their few pairs with a low support still have an edge, because half of those networks have hidden causes, which no sampled graph has.
 
 ## What failed
 
