@@ -41,6 +41,8 @@ _MAX_PATH_SHARE, _MAX_MARGIN_SHARE = 0.02, 0.1
 # So many effects with one common factor are evidence enough, even if the margin is wider.
 _MIN_CLIQUE_SIZE = 6
 _MAX_NEIGHBOUR_COUNT = 16
+# An effect has at most this many neighbours outside the effects, including the causes.
+_MAX_OTHER_NEIGHBOUR_COUNT = 5
 
 
 class JointCauses(NamedTuple):
@@ -174,6 +176,10 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
         is_effect &= (excess < 2 * margin) & (margin < paths)
         if is_effect.sum() < _MIN_CLIQUE_SIZE:
             is_effect &= (excess < margin) & (margin < _MAX_MARGIN_SHARE * paths)
+        # Each pair of a variable's other neighbours is a chance for a cancellation. Age has hundreds.
+        other_counts = is_close[:, ~is_effect].sum(axis=1)
+        is_hub = other_counts > max(_MAX_OTHER_NEIGHBOUR_COUNT, is_effect.sum())
+        is_effect &= ~is_hub
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
         if _count_excess_edges(is_parent, (a, b), effects) < 0:
             continue
@@ -182,7 +188,7 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
             2 * is_linked[effects].sum(axis=0) > max(len(effects), 4)
         )
         is_effect[[a, b]] = False
-        effects = _select_neighbours(summary.order_correlations, is_effect, a)
+        effects = _select_neighbours(summary.order_correlations, is_effect & ~is_hub, a)
         effects = _find_factor_members(summary.order_correlations, is_parent, (a, b), effects)
         if (excess_count := _count_excess_edges(is_parent, (a, b), effects)) >= 0:
             is_reversed = is_parent[np.ix_((a, b), effects)].any()

@@ -29,6 +29,9 @@ from fedcausal.protocol.family_queries import Spline
 _GRAPH_COUNT = 48
 _SWEEP_COUNT = 5
 _CHAIN_COUNT = 8
+# A chain is stuck if its cost exceeds the median by this share.
+_MAX_EXCESS_SHARE = 0.04
+_REFINEMENT_SAMPLE_COUNT = 15
 # A second consensus replaces the first if it needs this many fewer edges.
 _MIN_REMOVED_COUNT = 5
 # The bias share rises to this, as the share of the edges that it would remove crosses the range.
@@ -75,13 +78,27 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     model = _fit_bias_share(create_pairwise_model(correct_variances(summary, is_parent)), pilot)
     run_chain = partial(_run_chain, model, must_precede, ranks)
-    positions = np.vstack(list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT))))
+    chains = list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT)))
+    positions = np.vstack(_restart_stuck_chains(model, chains, must_precede))
     orders = summarize_orders(summary, positions, must_precede)
     # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
-    refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT)
+    refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
     consensus = summarize_orders(summary, refined, must_precede).consensus
     counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (orders.consensus, consensus)]
     return replace(orders, consensus=consensus) if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else orders
+
+
+def _restart_stuck_chains(
+    model: Model, chains: list[NDArray[np.int16]], must_precede: NDArray[np.bool_]
+) -> list[NDArray[np.int16]]:
+    """Replace a chain that has a hub after its effects. Its samples would count against most true facts."""
+    ends = [np.argsort(chain[-1], kind="stable") for chain in chains]
+    costs = np.array([fit_parents(model, order).costs.sum() for order in ends])
+    limit = np.median(costs) + _MAX_EXCESS_SHARE * max(np.median(costs), _MIN_EDGE_COUNT)
+    return [
+        continue_chain(model, ends[costs.argmin()], must_precede, seed, len(chain)) if cost > limit else chain
+        for seed, (chain, cost) in enumerate(zip(chains, costs, strict=True))
+    ]
 
 
 def _fit_bias_share(model: Model, positions: NDArray[np.int16]) -> Model:

@@ -69,10 +69,10 @@ def sample_orders(
 
 
 def continue_chain(
-    model: Model, start: Indices, must_precede: NDArray[np.bool_], seed: int
+    model: Model, start: Indices, must_precede: NDArray[np.bool_], seed: int, sample_count: int
 ) -> NDArray[np.int16]:
     """Like `sample_orders`, from an order that is already good."""
-    schedule = np.full(_SAMPLE_COUNT // 2, _EDGE_LOG_ODDS)
+    schedule = np.full(sample_count, _EDGE_LOG_ODDS)
     return _run_sweeps(model, start.copy(), must_precede | must_precede.T, create_fits(model), schedule, seed)
 
 
