@@ -22,6 +22,7 @@ class UnresolvedReason(IntEnum):
     LOST_SITES = auto()
     POLYNOMIALS = auto()
     PRODUCT = auto()
+    FACTOR = auto()
 
 
 class Finding(NamedTuple, Generic[Key]):

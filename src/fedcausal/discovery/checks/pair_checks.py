@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
+from fedcausal.discovery.checks.common_factors import check_common_factors
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.nonadditive import (
     check_higher_products,
@@ -220,6 +221,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_moments,
     check_precision,
     check_substitutes,
+    check_common_factors,
     check_block_rivals,
     check_derived_variables,
     check_derived_effects,

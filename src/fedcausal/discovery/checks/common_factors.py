@@ -1,0 +1,56 @@
+"""Several effects of one hidden cause stand in for it, so a set of them almost separates two further ones."""
+
+from collections.abc import Iterator, Sequence
+from itertools import combinations
+
+import numpy as np
+
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import TestKey
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.protocol.tester import Verdict
+
+# Each of the six partial correlations among two ends and two members of their set is at least this.
+_MIN_CORRELATION = 0.1
+# The three products of a tetrad agree within this share, beyond their errors.
+_TETRAD_TOLERANCE = 0.1
+_MAX_MEMBER_COUNT = 4
+
+
+def check_common_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The ends and two members of their separator fit one hidden factor, which would join the ends."""
+    summary, is_linked = evidence.summary, evidence.neighbourhoods.is_linked
+    starts, matrix, _ = summary.correlations
+    sizes = np.abs(matrix[np.ix_(starts[:-1], starts[:-1])])
+    is_close = sizes > _MIN_CORRELATION
+    is_close[list(summary.inputs)] = is_close[:, list(summary.inputs)] = False
+    for (x, y), test in evidence.tests.items():
+        if is_close[x, y] and test.verdict == Verdict.INDEPENDENT:
+            members = [item for item in sorted(test.key.given) if is_close[item, x] and is_close[item, y]]
+            members.sort(key=lambda item: -sizes[item, x] * sizes[item, y])
+            for a, b in combinations(members[:_MAX_MEMBER_COUNT], 2):
+                # The other members are further effects of the factor, or causes.
+                sets = {test.key.given - {a, b}, test.key.given.difference(members)}
+                if is_linked[np.ix_((a, b), (x, y))].all() and any(
+                    _fits_factor(summary, (x, y, a, b), given) for given in sets
+                ):
+                    yield Finding((x, y), UnresolvedReason.FACTOR, (test.key,), a)
+                    break
+
+
+def _fits_factor(summary: Summary, variables: Sequence[int], given: frozenset[int]) -> bool:
+    """One factor makes the three products of a tetrad equal (Spearman, 1904). A separation does not."""
+    starts, _, errors = summary.correlations
+    rows = starts[list(variables)].tolist()
+    covariances = compute_covariances(summary.get_matrix(*variables), rows, summary.list_rows(sorted(given)))
+    scales = np.sqrt(np.outer(covariances.diagonal(), covariances.diagonal()))
+    correlations, error = covariances / scales, (errors[np.ix_(rows, rows)] / scales).max()
+    smallest = np.abs(correlations).min()
+    if smallest < max(_MIN_CORRELATION, parameters.DEPENDENT_Z * error):
+        return False
+    products = correlations[0, [1, 2, 3]] * correlations[[2, 1, 1], [3, 3, 2]]
+    tolerance = _TETRAD_TOLERANCE + parameters.PRECISION_Z * error / smallest
+    return bool(np.ptp(products) < tolerance * np.abs(products).max())
