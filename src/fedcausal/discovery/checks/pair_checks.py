@@ -59,9 +59,11 @@ def check_moments(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             and evidence.orders.edge_shares[pair] < parameters.MIN_LINK_SHARE
         ):
             moment_test = evidence.moment_tests[pair]
+            # No moment test has a learned shape, so only its mean effect over the sites confirms one.
+            is_shape = evidence.summary.has_shapes(pair[0]) and test.net_z > parameters.DEPENDENT_Z
             if (
                 moment_test.verdict == Verdict.INDEPENDENT
-                and not evidence.summary.has_shapes(pair[0])
+                and not is_shape
                 and moment_test.upper + parameters.PRECISION_Z * test.error < abs(test.effect)
             ):
                 yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key, moment_test.key))

@@ -82,7 +82,9 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     positions = np.vstack(_restart_stuck_chains(model, chains, must_precede))
     orders = summarize_orders(summary, positions, must_precede)
     # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
-    refined = continue_chain(model, np.array(orders.consensus), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
+    refined = continue_chain(
+        model, np.array(orders.consensus), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT
+    )
     consensus = summarize_orders(summary, refined, must_precede).consensus
     counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (orders.consensus, consensus)]
     return replace(orders, consensus=consensus) if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else orders

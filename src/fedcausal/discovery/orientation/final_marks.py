@@ -73,7 +73,9 @@ def decide_marks(
     graph, reasons, *_ = orientation
     shares = np.where(graph.marks == ARROW, arrow_shares, tail_shares)[graph.sources, graph.heads]
     is_knowledge = reasons.entries[:, 0] >= KNOWLEDGE_REQUIRED
-    published = restrict_orientation(orientation, (shares >= MIN_SUPPORT) | is_knowledge)
+    # A pair without a significant test is listed in one graph and separated in the next.
+    is_supported = (shares >= MIN_SUPPORT) & adjacencies.is_dependent[graph.sources, graph.heads]
+    published = restrict_orientation(orientation, is_supported | is_knowledge)
     return Marks(
         adjacencies, orientation, published, triples.cited.extend(paths.cited), arrow_shares, tail_shares
     )

@@ -12,6 +12,8 @@ from fedcausal.discovery.skeleton.state import PairTests, Problem, Steps, create
 from fedcausal.discovery.skeleton.statuses import Skeleton
 from fedcausal.discovery.validation import get_max_depth, select_variables
 from fedcausal.graph.bitsets import count_words, pack_words
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Test
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Tester, Verdict
@@ -67,7 +69,7 @@ def convert_skeleton(
                 by_child.setdefault(y, []).append(x)
             elif status != "never_observed":
                 is_edge[cell], is_adjacent[cell] = True, status == "adjacent"
-                is_dependent[cell] = status == "adjacent" or skeleton.tests[x, y].verdict == Verdict.DEPENDENT
+                is_dependent[cell] = status == "adjacent" or _is_significant(skeleton.tests[x, y])
                 # The facts come from moment tests.
                 is_dependent[cell] &= (x, y) not in skeleton.confounded_pairs
         for y, others in by_child.items():
@@ -79,3 +81,8 @@ def convert_skeleton(
             separations.is_set[cells], separations.sets[cells] = True, pack_words(is_given[ends])
     is_edge, is_dependent, is_adjacent = (item | item.T for item in (is_edge, is_dependent, is_adjacent))
     return Adjacencies(is_edge, is_dependent, is_adjacent, separations), positions
+
+
+def _is_significant(test: Test) -> bool:
+    """A test's lack of fit changes with each plan. A fact has its own, so the triples ignore it."""
+    return test.verdict == Verdict.DEPENDENT or abs(test.effect) > parameters.DEPENDENT_Z * test.error

@@ -45,7 +45,7 @@ class Adjacencies(NamedTuple):
 
     # The pair is adjacent or unresolved. Every other observed pair is separated.
     is_edge: NDArray[np.bool_]
-    # The pair is required, or its deciding test is dependent. A check may still leave it unresolved.
+    # The pair is required, or its deciding test is significant. A check may still leave it unresolved.
     is_dependent: NDArray[np.bool_]
     is_adjacent: NDArray[np.bool_]
     # The test of each separated pair.

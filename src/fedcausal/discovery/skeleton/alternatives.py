@@ -1,7 +1,7 @@
 """Finds the conditioning sets that are most likely to separate a pair that is dependent given the parents."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -38,9 +38,17 @@ class Neighbourhoods(NamedTuple):
 
 
 def list_alternative_sets(
-    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders, omitted_terms: OmittedTerms
+    summary: Summary,
+    test: Test,
+    neighbourhoods: Neighbourhoods,
+    orders: Orders,
+    omitted_terms: OmittedTerms,
+    reduce_set: Callable[[frozenset[int]], frozenset[int]],
 ) -> list[frozenset[int]]:
-    """Return the sets that could be the ancestors of the pair of `test`, and may separate it."""
+    """Return the sets that could be the ancestors of the pair of `test`, and may separate it.
+
+    `reduce_set` removes the members that other tests refute.
+    """
     x, y, given, _ = test.key
     is_linked, is_ancestor, is_excluded = neighbourhoods
     starts, matrix, errors = summary.correlations
@@ -83,21 +91,33 @@ def list_alternative_sets(
         summary.add_selectors(item) - {x, y}
         for item in biased + _search_subsets(summary, test, optional, sampled)
     ]
-    sets = [item for item in dict.fromkeys(sets) if item != given and not _is_determined(summary, y, item)]
-    return list(
-        dict.fromkeys(
-            [
-                *_list_block_sets(summary, x, y, given, neighbourhoods),
-                *sets[: parameters.MAX_ALTERNATIVE_COUNT],
-            ]
-        )
-    )
+    sets = [reduce_set(item) for item in sets if not _is_determined(summary, y, item)]
+    sets = [item for item in dict.fromkeys(sets) if item != given][: parameters.MAX_ALTERNATIVE_COUNT]
+    block_sets = [*map(reduce_set, _list_block_sets(summary, test, neighbourhoods))]
+    block_sets += _list_effect_sets(summary, test, neighbourhoods, orders)
+    return [item for item in dict.fromkeys([*block_sets, *sets]) if item != given]
+
+
+def _list_effect_sets(
+    summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders
+) -> Iterator[frozenset[int]]:
+    """Yield the sets that separate `x` from a main input `y`, if it is an effect of the derived variable."""
+    x, y, given, _ = test.key
+    for derived, inputs in summary.inputs.items():
+        if (
+            y == summary.main_inputs[derived]
+            and x not in inputs
+            and not neighbourhoods.is_excluded[derived, x]
+        ):
+            causes = np.flatnonzero(orders.is_parent[:, x].mean(axis=0) > 0.5).tolist()
+            yield summary.add_selectors(given.union(causes) - inputs | {derived}) - {x, y}
 
 
 def _list_block_sets(
-    summary: Summary, x: int, y: int, given: frozenset[int], neighbourhoods: Neighbourhoods
+    summary: Summary, test: Test, neighbourhoods: Neighbourhoods
 ) -> Iterator[frozenset[int]]:
     """Yield the sets in which a derived variable and its inputs replace each other, if `x` is one of them."""
+    x, y, given, _ = test.key
     for derived, inputs in summary.inputs.items():
         main_input = summary.main_inputs[derived]
         others = (inputs | {derived}) - {x}
@@ -108,16 +128,15 @@ def _list_block_sets(
             and not summary.is_binary(derived)
         ):
             yield given | others
-        if y == main_input and x not in inputs and not neighbourhoods.is_excluded[derived, x]:
-            yield given - inputs | {derived}
-        elif y in inputs or y == derived or neighbourhoods.is_excluded[derived, y]:
+        if y in inputs or y == derived or neighbourhoods.is_excluded[derived, y]:
             continue
         elif x == derived:
             yield from (given | {item} for item in sorted(inputs - given))
             yield from (given | {item, main_input} for item in sorted(inputs - given) if len(inputs) > 2)
         elif x == main_input and derived not in given:
             yield given | {derived}
-        elif x in inputs and x != main_input and derived in given:
+        elif x in inputs and derived in given:
+            # A derived variable is a common effect of its inputs, so it joins `x` to the others' effects.
             yield (given | inputs) - {x, derived}
         elif x in inputs and x != main_input and main_input in given:
             yield given - {main_input} | {derived}

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -165,11 +165,16 @@ class Evidence:
             TestKey(*test.key.pair, given)
             for test in joined
             for given in list_alternative_sets(
-                self.summary, test, self.neighbourhoods, self.orders, self.omitted_terms
+                self.summary,
+                test,
+                self.neighbourhoods,
+                self.orders,
+                self.omitted_terms,
+                partial(remove_refuted_rivals, self.summary, self.tests, test),
             )
         ]
         measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
-        keys = list(dict.fromkeys([*measured, *filter(None, map(self._reduce_challenge, predicted))]))
+        keys = list(dict.fromkeys([*measured, *predicted]))
         keys = [key for key in keys if not self._is_contradicted(key)]
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self._run_tests(self.challenge_keys):
@@ -210,14 +215,6 @@ class Evidence:
         return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(
             self.summary, self.moment_tests[key.pair]
         )
-
-    def _reduce_challenge(self, key: TestKey) -> TestKey | None:
-        first = self.tests[key.pair]
-        # The factors of a product need no effect of their own.
-        if self.omitted_terms.predict_bias(*key) > parameters.SHIFT_TOLERANCE * abs(first.effect):
-            return key
-        given = remove_refuted_rivals(self.summary, self.tests, first, key.given)
-        return None if given == first.key.given else key._replace(given=given)
 
     def is_input_excluded(self, derived: int, variable: int, y: int) -> bool:
         """Return whether the input `variable` keeps almost none of the effect of `derived` on `y`.

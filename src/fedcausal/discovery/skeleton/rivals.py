@@ -51,6 +51,9 @@ def remove_refuted_rivals(
     for derived in sorted(given - refuted - parents):
         if summary.main_inputs.get(derived) == x:
             refuted -= summary.inputs[derived]
+    # The inputs of a derived parent were tested given it, so they may have its effect once it leaves.
+    for derived in (parents - given) & summary.inputs.keys():
+        refuted -= summary.inputs[derived]
     return summary.add_selectors(given - refuted) - {x, y}
 
 
