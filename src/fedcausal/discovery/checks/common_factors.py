@@ -15,8 +15,6 @@ from fedcausal.protocol.tester import Verdict
 
 # Each of the six partial correlations among two ends and two members of their set is at least this.
 _MIN_CORRELATION = 0.1
-# The three products of a tetrad agree within this share, beyond their errors.
-_TETRAD_TOLERANCE = 0.1
 _MAX_MEMBER_COUNT = 4
 
 
@@ -52,5 +50,5 @@ def _fits_factor(summary: Summary, variables: Sequence[int], given: frozenset[in
     if smallest < max(_MIN_CORRELATION, parameters.DEPENDENT_Z * error):
         return False
     products = correlations[0, [1, 2, 3]] * correlations[[2, 1, 1], [3, 3, 2]]
-    tolerance = _TETRAD_TOLERANCE + parameters.PRECISION_Z * error / smallest
+    tolerance = parameters.INDEPENDENT_Z * error / smallest
     return bool(np.ptp(products) < tolerance * np.abs(products).max())

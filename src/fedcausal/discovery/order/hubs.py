@@ -41,7 +41,7 @@ _MAX_PATH_SHARE, _MAX_MARGIN_SHARE = 0.02, 0.1
 # So many effects with one common factor are evidence enough, even if the margin is wider.
 _MIN_CLIQUE_SIZE = 6
 _MAX_NEIGHBOUR_COUNT = 16
-# An effect has at most this many neighbours outside the effects, including the causes.
+# An effect has at most this many neighbours outside the effects, including the causes, or twice the effects' number.
 _MAX_OTHER_NEIGHBOUR_COUNT = 5
 
 
@@ -178,7 +178,7 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
             is_effect &= (excess < margin) & (margin < _MAX_MARGIN_SHARE * paths)
         # Each pair of a variable's other neighbours is a chance for a cancellation. Age has hundreds.
         other_counts = is_close[:, ~is_effect].sum(axis=1)
-        is_hub = other_counts > max(_MAX_OTHER_NEIGHBOUR_COUNT, is_effect.sum())
+        is_hub = other_counts > max(_MAX_OTHER_NEIGHBOUR_COUNT, 2 * is_effect.sum())
         is_effect &= ~is_hub
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
         if _count_excess_edges(is_parent, (a, b), effects) < 0:
