@@ -46,6 +46,10 @@ def _fits_factor(summary: Summary, variables: Sequence[int], given: frozenset[in
     covariances = compute_covariances(summary.get_matrix(*variables), rows, summary.list_rows(sorted(given)))
     scales = np.sqrt(np.outer(covariances.diagonal(), covariances.diagonal()))
     correlations, error = covariances / scales, (errors[np.ix_(rows, rows)] / scales).max()
+    # A member that separates the ends by itself is the factor, which is then not hidden.
+    remainders = np.abs(correlations[0, 1] - correlations[0, 2:] * correlations[1, 2:])
+    if remainders.min() < error:
+        return False
     smallest = np.abs(correlations).min()
     if smallest < max(_MIN_CORRELATION, parameters.DEPENDENT_Z * error):
         return False
