@@ -30,6 +30,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [epochs](epochs.md) | Epochs: five years of nightly graphs on one budget |
 | [evidence-bundles](evidence-bundles.md) | Evidence bundles, explanations and exports |
 | [failover](failover.md) | Continuing within 3 s of losing the leader |
+| [false-edges-and-churn](false-edges-and-churn.md) | False edges, wrong marks and churn |
 | [false-separations](false-separations.md) | When a separation is too doubtful to publish |
 | [family-method](family-method.md) | The skeleton from family regressions |
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |

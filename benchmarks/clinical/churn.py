@@ -90,16 +90,18 @@ def measure_changes(dictionary: Dictionary, tables: Mapping[str, MemoryTable], s
     original, refreshed, added, remaining = map(create_sites, (0.9, 0.9 * 0.98, 0.9, 0))
     added.add_cohort(site, slice_table(tables[site], 0.9, 1))
     graph = run_reference(original).graph
+    without_site = search_with_plan(remaining, original)
     pairs = {
         "An addition, with the same plan": (graph, search_with_plan(added, original)),
         "A refresh, with the same plan": (graph, search_with_plan(refreshed, original)),
+        "A departure, with the same plan": (graph, without_site),
         "A refresh, with a new plan": (graph, run_reference(refreshed).graph),
         "New noise at all sites, with a new plan": (
             graph,
             run_reference(create_sites(0.9, seed + 1000)).graph,
         ),
         "A plan from a departed site, against a new one": (
-            search_with_plan(remaining, original),
+            without_site,
             run_reference(remaining).graph,
         ),
     }

@@ -28,7 +28,8 @@ Looking for the mask's shifts after the screen of polynomials left 110 false edg
 **Open.** Every pair of an exclusive or is independent, so no moment answer can show it. Tables of all triples could, but their count is cubic; that was not built.
 With 60 binary variables, tables of 8 need at least 611 units to cover the 34,220 triples. That exceeds the whole allowance of a study of 120 variables, and the moments favour no triple.
 A mediator that no site can release (`missing_mediator_99` at small sites) is a hidden variable, and its neighbours stay `adjacent`.
-No answer says what it depends on, so only withdrawing every edge of the study would avoid that (`test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge`, an expected failure).
+No answer says what it depends on, so only withdrawing every edge of the study would avoid that (`test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge`).
+From 0.9.0 the graph lists it in `latent_variables`, and is the PAG of the others, in which that edge is right.
 
 **Tests.** `tests/accuracy/test_clinical_shapes.py`.
 

@@ -4,13 +4,14 @@ import numpy as np
 import pytest
 
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.order.hubs import list_joint_causes
 from fedcausal.discovery.order.orders import find_orders
 from fedcausal.discovery.order.sampling import create_pairwise_model
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.protocol.settings import Knowledge
 from fedcausal.protocol.tester import Correlations
 from testbed.search.cases import create_dictionary, create_names, create_random_dag
-from testbed.search.gaussian import create_gaussian_tester, create_weights, draw_weights
+from testbed.search.gaussian import compute_covariance, create_gaussian_tester, create_weights, draw_weights
 
 
 def find_consensus(weights, **knowledge):
@@ -75,3 +76,15 @@ def test_any_feature_of_a_variable_makes_it_a_neighbor():
     is_parent = fit_graph(Correlations(np.array([0, 3, 4, 5]), matrix, np.zeros((5, 5))), range(3))
 
     assert np.argwhere(is_parent).tolist() == [[1, 0]]
+
+
+def test_hub_is_no_effect_of_two_children_whose_paths_cancel():
+    """Variable 0 causes all others, and 1 causes 2 and 3. The edge from 2 to 3 cancels their correlation."""
+    weights = np.zeros((14, 14))
+    weights[0, 1:], weights[1, 2:4] = 0.6, 0.4
+    covariance = compute_covariance(weights)
+    weights[2, 3] = -covariance[2, 3] / covariance[2, 2]
+    dictionary = create_dictionary(create_names(len(weights)))
+    summary = create_gaussian_tester(weights).build_inputs(dictionary).summary
+
+    assert list(list_joint_causes(summary, weights.T != 0)) == []
