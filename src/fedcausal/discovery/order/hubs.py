@@ -41,7 +41,7 @@ _MAX_PATH_SHARE, _MAX_MARGIN_SHARE = 0.02, 0.1
 # So many effects with one common factor are evidence enough, even if the margin is wider.
 _MIN_CLIQUE_SIZE = 6
 _MAX_NEIGHBOUR_COUNT = 16
-# An effect has at most this many neighbours outside the effects, including the causes, or twice the effects' number.
+# An effect has at most this many neighbours outside its group of effects, or twice the size of that group.
 _MAX_OTHER_NEIGHBOUR_COUNT = 5
 
 
