@@ -63,6 +63,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [nightly-stability](nightly-stability.md) | A graph that changes only with the evidence |
 | [noise-sampler](noise-sampler.md) | The noise sampler |
 | [null-rates-and-weak-effects](null-rates-and-weak-effects.md) | Null rejections above alpha, and weak edges |
+| [omop-extraction](omop-extraction.md) | One study file for OMOP databases |
 | [order-sampling](order-sampling.md) | Sampling causal orders under a pairwise score |
 | [order-search](order-search.md) | The order search |
 | [own-log](own-log.md) | Why the replicated log is our own |
