@@ -11,16 +11,19 @@ from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.pinning import pin_orders
 from fedcausal.discovery.skeleton.families import build_family, find_strong_pairs, list_responses
 from fedcausal.discovery.skeleton.round_plan import plan_round
+from fedcausal.discovery.skeleton.table_plan import plan_tables
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, encode_design
 from fedcausal.independence.family.terms import IndexedFamily
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Round
 from fedcausal.protocol.family_queries import (
     FamilyQuery,
     FamilyRound,
     QuerySizeError,
+    Table,
     build_family_query,
     validate_family_query,
 )
@@ -32,6 +35,7 @@ from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 _ROUND_NAMES: tuple[Literal["families", "follow_up"], ...] = ("families", "follow_up")
 # About the squared sensitivity that one family of weight 1 adds to a round.
 _SQUARED_NORM_PER_FAMILY = 70.0
+_MAX_TABLE_SHARE = 0.8
 
 
 @reduce_collection_frequency()
@@ -48,6 +52,17 @@ def derive_plan_round(roster: Roster, source: StoredInputs, thread_count: int | 
     indices = dict(enumerate(variables))
     planned, challenges = plan_round(evidence, is_repair=round_index > 0)
     planned += [replace(item, is_challenge=True) for item in challenges]
+    tables = plan_tables(evidence)
+    if round_index:
+        # The first round keeps its families, from which effects are estimated.
+        covered = {
+            (item.child, x)
+            for item in (*evidence.tester.regressions.values(), *tables)
+            if item.is_table
+            for x in item.tested
+        }
+        planned = [item for item in planned if not all((item.child, x) in covered for x in item.tested)]
+    planned += tables
     regressions = [converted for item in planned if (converted := item.convert_indices(indices))]
     return build_round(engine, regressions, None if round_index else pin_orders(evidence.orders, variables))
 
@@ -57,9 +72,28 @@ def build_round(
 ) -> RoundContent:
     """Return the next round of the engine's plan, with the families of `regressions`."""
     round_name = _ROUND_NAMES[len(engine.families.designs)]
-    families = _build_families(engine, regressions, round_name)
-    query, count = _build_query(engine.roster, families, round_name)
-    return RoundContent(query, encode_design(RoundDesign(regressions[:count], families[:count], orders)))
+    tabulated = [item for item in regressions if item.is_table]
+    regressions = [item for item in regressions if not item.is_table]
+    families, tables = (
+        _build_families(engine, regressions, round_name),
+        _build_tables(engine.roster.dictionary, tabulated),
+    )
+    query, count = _build_query(engine.roster, families, tables, round_name)
+    design = RoundDesign(regressions[:count] + tabulated, families[:count] + [[] for _ in tabulated], orders)
+    return RoundContent(query, encode_design(design))
+
+
+def _build_tables(dictionary: Dictionary, regressions: list[Regression]) -> list[Table]:
+    """Regressions with the same variables share one table."""
+    groups = (
+        [dictionary.variables[index] for index in sorted({item.child, *item.variables})]
+        for item in regressions
+    )
+    tables = (
+        Table(tuple(item.name for item in group), tuple(len(item.levels) for item in group))
+        for group in groups
+    )
+    return list(dict.fromkeys(tables))
 
 
 def _build_families(
@@ -90,15 +124,24 @@ def _build_families(
 
 
 def _build_query(
-    roster: Roster, families: list[list[IndexedFamily]], round_name: FamilyRound
+    roster: Roster, families: list[list[IndexedFamily]], tables: list[Table], round_name: FamilyRound
 ) -> tuple[FamilyQuery | None, int]:
     """Return the query of as many leading regressions as its size limits allow, and their number."""
     count = len(families)
-    while count:
+    while count or tables:
+        table_share = min(round(len(tables) / (len(tables) + count), 2), _MAX_TABLE_SHARE) if count else 1.0
         try:
-            query = build_family_query([item.query for item in chain(*families[:count])], round_name)
+            query = build_family_query(
+                [item.query for item in chain(*families[:count])],
+                round_name,
+                None,
+                tables,
+                max(table_share, 0.01) if tables else 0.0,
+            )
             validate_family_query(roster.dictionary, query)
         except QuerySizeError:
+            if not count:
+                raise
             count = count * 9 // 10
         else:
             return query, count

@@ -28,6 +28,10 @@ MAX_FIT_SUM_COUNT = 100_000
 # The noise floor examines every triple of a family's regressors.
 MAX_TRIPLE_COUNT = 3_000_000
 MAX_FILTER_COUNT = 8
+# The cells of one table, and of all tables of a query, which bounds their answer at 4 MB.
+MAX_TABLE_CELL_COUNT, MAX_CELL_COUNT = 4096, 1_000_000
+MAX_TABLE_COUNT = 4096
+_MAX_TABLE_VARIABLE_COUNT = 12
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -139,6 +143,17 @@ class Family(_Record, frozen=True):
         return (*self.outcome_features, *self.filters, *(feature for term in self.terms for feature in term))
 
 
+class Table(_Record, frozen=True):
+    """The contingency table of some discrete variables, each with its number of levels in the dictionary."""
+
+    variables: Annotated[tuple[_Name, ...], Meta(max_length=_MAX_TABLE_VARIABLE_COUNT)]
+    level_counts: Annotated[tuple[int, ...], Meta(max_length=_MAX_TABLE_VARIABLE_COUNT)]
+
+    @property
+    def cell_count(self) -> int:
+        return math.prod(self.level_counts)
+
+
 FamilyRound = Literal["families", "follow_up", "fit"]
 
 
@@ -170,6 +185,9 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
     round: FamilyRound = "families"
     # Set for a fit only: what it takes of the allowance. It is part of the query id, and so of the noise key.
     price: Price | None = None
+    # The tables get this share of the query's rho and of its floor share, and the families the rest.
+    tables: Annotated[tuple[Table, ...], Meta(max_length=MAX_TABLE_COUNT)] = ()
+    table_share: float = 0.0
 
     def __post_init__(self) -> None:
         for family in self.packed_families:
@@ -205,7 +223,11 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
 
 
 def build_family_query(
-    families: Iterable[Family], round: FamilyRound = "families", price: Price | None = None
+    families: Iterable[Family],
+    round: FamilyRound = "families",
+    price: Price | None = None,
+    tables: Iterable[Table] = (),
+    table_share: float = 0.0,
 ) -> FamilyQuery:
     """Every number becomes a float, so that the query has the same id before and after its transmission."""
     indices: dict[Feature, int] = {}
@@ -228,7 +250,12 @@ def build_family_query(
     )
     features = msgspec.convert(msgspec.to_builtins(list(indices), enc_hook=float), tuple[Feature, ...])
     return FamilyQuery(
-        features, packed_families, round, price and Price(float(price.rho), float(price.floor_share))
+        features,
+        packed_families,
+        round,
+        price and Price(float(price.rho), float(price.floor_share)),
+        tuple(tables),
+        float(table_share),
     )
 
 
@@ -248,6 +275,7 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
             raise InputError("`filters` needs a query of round 'fit' with one family")
         if any(family.time_term_indices for family in query.families):
             raise InputError("a term of the exposure's variable needs a query of round 'fit' with one family")
+    _validate_tables(dictionary, query)
     max_sum_count = MAX_FIT_SUM_COUNT if query.round == "fit" else MAX_SUM_COUNT
     sizes = {
         "families": (len(query.families), MAX_FAMILY_COUNT),
@@ -262,13 +290,40 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
         ),
     }
     for name, (count, limit) in sizes.items():
-        if not 0 < count <= limit:
+        if count > limit or not (count or query.tables):
             raise QuerySizeError(f"the family query has {count} {name}; expected 1 to {limit}")
     for index, family in enumerate(query.families):
         try:
             _validate_family(dictionary, family)
         except InputError as error:
             raise InputError(f"family {index} (response {family.response.variable!r}): {error}") from None
+
+
+def _validate_tables(dictionary: Dictionary, query: FamilyQuery) -> None:
+    if query.tables and query.round == "fit":
+        raise InputError("a query of round 'fit' cannot have `tables`")
+    lower, upper = (_MIN_HINT, 1 - _MIN_HINT) if query.families else (1.0, 1.0)
+    _check_numbers(
+        "table_share", (query.table_share,), (1,), *((lower, upper) if query.tables else (0.0, 0.0))
+    )
+    for index, table in enumerate(query.tables):
+        names, sizes = table.variables, table.level_counts
+        if not 0 < len(names) == len(set(names)) == len(sizes) or min(sizes) < 2:
+            raise InputError(
+                f"table {index} has variables {names} and level_counts {sizes}; "
+                "expected distinct variables, and a count of at least 2 for each"
+            )
+        if table.cell_count > MAX_TABLE_CELL_COUNT:
+            raise InputError(
+                f"table {index} has {table.cell_count} cells; the limit is {MAX_TABLE_CELL_COUNT}"
+            )
+        for name, size in zip(names, sizes, strict=True):
+            if (variable := dictionary.find_variable(name)) and len(variable.levels) != size:
+                raise InputError(
+                    f"table {index} has {size} levels of {name!r}; expected {len(variable.levels)}"
+                )
+    if (cell_count := sum(table.cell_count for table in query.tables)) > MAX_CELL_COUNT:
+        raise QuerySizeError(f"the family query has {cell_count} cells; the limit is {MAX_CELL_COUNT}")
 
 
 def _validate_family(dictionary: Dictionary, family: Family) -> None:

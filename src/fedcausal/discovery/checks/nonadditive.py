@@ -60,6 +60,7 @@ def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             if (
                 test.verdict == Verdict.DEPENDENT
                 and is_table
+                and not evidence.tester.is_table_test(test.key)
                 and abs(test.effect) < share * deviation
                 and not find_separating_challenge(evidence, (x, y))
             ):

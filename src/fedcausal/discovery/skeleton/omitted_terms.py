@@ -36,7 +36,14 @@ class OmittedTerms:
         """Of the regressions at `regression_indices`, each child's latest with the most members counts."""
         self._summary, regressions = tester.summary, tester.regressions
         self._get_term_effects = cache(tester.get_term_effects)
-        ranked = sorted(set(regression_indices), key=lambda index: (len(regressions[index].members), index))
+        self._regressions, indices = regressions, set(regression_indices)
+        # A table measures no term. The families of its child do.
+        tabulated = {regressions[index].child for index in indices if regressions[index].is_table}
+        indices |= {
+            index for index, item in regressions.items() if item.child in tabulated and not item.is_challenge
+        }
+        indices -= {index for index in indices if regressions[index].is_table}
+        ranked = sorted(indices, key=lambda index: (len(regressions[index].members), index))
         latest = {regressions[index].child: index for index in ranked}
         effects = {child: self._get_term_effects(index) for child, index in sorted(latest.items())}
         strongest = defaultdict[Term, float](float)
@@ -99,6 +106,8 @@ class OmittedTerms:
             row for row in sorted({*self._own_rows[x], *self._own_rows[y]}) if self._factors[row] <= given
         ]
         if rows and regression is not None:
+            if self._regressions[regression].is_table:
+                return 0.0
             rows = [row for row in rows if self._terms[row] not in self._get_term_effects(regression)]
         if not rows:
             return 0.0

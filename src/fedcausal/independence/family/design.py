@@ -27,6 +27,8 @@ class Regression:
     is_challenge: bool = False
     # Pairs of `variables` whose product the family has, whatever their main effects.
     screened_products: frozenset[tuple[int, int]] = frozenset()
+    # The query has the contingency table of `child` and `variables`, in place of families.
+    is_table: bool = False
 
     @property
     def variables(self) -> frozenset[int]:

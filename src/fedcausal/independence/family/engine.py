@@ -24,6 +24,7 @@ from fedcausal.independence.family.site_estimates import (
     omit_site,
 )
 from fedcausal.independence.family.statistic import Estimate, FamilyFit
+from fedcausal.independence.family.table_statistic import TableFit
 from fedcausal.independence.family.terms import FeatureId, IndexedFamily, Term
 from fedcausal.independence.family.verdicts import (
     Test,
@@ -38,11 +39,13 @@ from fedcausal.independence.strata import select_strata
 from fedcausal.protocol import graph_document
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import FamilyQuery, Levels
 from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 from fedcausal.queries.family.answer import FamilySums, decode_family_answer
+from fedcausal.queries.family.contingency_answer import TableCounts, decode_table_answer
 
 
 @dataclass(frozen=True)
@@ -50,12 +53,15 @@ class FittedRegression:
     regression: Regression
     # One for each response.
     fits: list[FamilyFit]
+    table: TableFit | None = None
 
 
 class _Feature(NamedTuple):
     """The estimate of one feature of the tested variable on one response."""
 
-    family: IndexedFamily
+    # None for a table.
+    family: IndexedFamily | None
+    response_position: int
     estimate: Estimate
     # Only groups of additions show its effect.
     is_contradicted: bool = False
@@ -111,7 +117,7 @@ class FamilyEngine:
         matches = [
             index
             for index, item in enumerate(self.regressions)
-            if item.fits
+            if (item.fits or item.table)
             and (child := item.regression.child) in (x, y)
             and x + y - child in item.regression.tested
             and item.regression.members <= given | {x, y} - {child} <= item.regression.variables
@@ -161,8 +167,11 @@ class FamilyEngine:
             AnswerKey(self._strata[i].site_name, self._strata[i].cohort.cohort_id, query) for i in indices
         ]
         columns: list[list[FamilySums | None]] = [[None] * len(query.families)] * len(self._strata)
+        tables: list[list[TableCounts | None]] = [[None] * len(query.tables)] * len(self._strata)
         for index, arrays in zip(indices, self._source.get_answers(keys), strict=True):
-            columns[index] = decode_family_answer(query, arrays)
+            columns[index] = decode_family_answer(query, arrays) if query.families else []
+            tables[index] = decode_table_answer(query.tables, arrays) if query.tables else []
+        table_indices = {frozenset(table.variables): index for index, table in enumerate(query.tables)}
         positions, variable_count = count(), len(self._summary.bases)
         for regression, families in zip(design.regressions, design.families, strict=True):
             answers = [
@@ -170,6 +179,18 @@ class FamilyEngine:
                 for _, position in zip(families, positions, strict=False)
             ]
             is_current = max(regression.child, *regression.variables) < variable_count
+            if regression.is_table and is_current:
+                dictionary = self._roster.dictionary
+                names = frozenset(
+                    dictionary.names[item] for item in (regression.child, *regression.variables)
+                )
+                if (index := table_indices.get(names, -1)) < 0:
+                    raise InputError(f"a plan round has no table of the variables {sorted(names)}")
+                variables = list(map(dictionary.get_index, query.tables[index].variables))
+                yield FittedRegression(
+                    regression, [], TableFit(self._summary, variables, [own[index] for own in tables])
+                )
+                continue
             pairs = zip(families, answers, strict=True) if is_current else ()
             yield FittedRegression(regression, [FamilyFit(self._summary, *pair) for pair in pairs])
 
@@ -189,10 +210,14 @@ class FamilyEngine:
         groups: list[list[_Feature]] = []
         for item in (own, *self._find_substitutes(key, own.regression)):
             features = [
-                _Feature(fit.family, estimate)
+                _Feature(fit.family, fit.family.response.position, estimate)
                 for fit in item.fits
                 for estimate in fit.estimate_effects(key.x, key.given)
             ]
+            if item.table:
+                features = [
+                    _Feature(None, *pair) for pair in item.table.estimate_effects(key.x, key.y, key.given)
+                ]
             if not groups:
                 groups = [[feature] for feature in features]
                 continue
@@ -205,7 +230,9 @@ class FamilyEngine:
                 estimate, self._site_indices, self._is_export, notable_effect
             )
             features.append(
-                _Feature(group[0].family, group_by_site(estimate, self._site_indices), is_contradicted)
+                group[0]._replace(
+                    estimate=group_by_site(estimate, self._site_indices), is_contradicted=is_contradicted
+                )
             )
         tests = [
             Test(
@@ -217,7 +244,7 @@ class FamilyEngine:
                 item.lack_of_fit,
                 (index, 0),
             )
-            for index, (_, item, _) in enumerate(features)
+            for index, (_, _, item, _) in enumerate(features)
         ]
         return features[select_deciding_test(tests).positions[0]] if tests else None
 
@@ -229,6 +256,7 @@ class FamilyEngine:
                 for item in by_child.get(key.y, ())
                 if key.given | {key.x} <= item.regression.variables
                 and item.regression.members <= regression.variables
+                and item.regression.is_table == regression.is_table
             ]
             # A regression that tests the variable has the complete cases that its test needs.
             yield from [item for item in matches if key.x in item.regression.tested][:1]
@@ -241,13 +269,18 @@ class FamilyEngine:
             is_ordered = isinstance(feature, Levels) and not self._summary.is_categorical(feature_id.variable)
             return feature_id.position if is_ordered else feature
 
+        if not first.family or not second.family:
+            return (first.response_position, first.estimate.position) == (
+                second.response_position,
+                second.estimate.position,
+            )
         identities = [
             (
                 identify_feature(family, FeatureId(x, item.position)),
                 identify_feature(family, family.response),
                 family.query.link,
             )
-            for family, item, _ in (first, second)
+            for family, item in ((first.family, first.estimate), (second.family, second.estimate))
         ]
         return identities[0] == identities[1]
 
@@ -258,7 +291,7 @@ class FamilyEngine:
         if feature.is_contradicted:
             record["limitations"] |= CANNOT_CONFIRM
             record["sign_free_effect"] = np.minimum(record["sign_free_effect"], parameters.MIN_EFFECT / 2)
-        positions = feature.estimate.position, feature.family.response.position
+        positions = feature.estimate.position, feature.response_position
         record["x_position"], record["y_position"] = positions if key.x < key.y else positions[::-1]
         return record
 

@@ -31,7 +31,7 @@ def merge_estimates(estimates: Sequence[Estimate]) -> Estimate:
     effects, errors, noise_errors, misfits = np.array(
         [(item.effect, item.error, item.noise_error, item.lack_of_fit) for item in estimates]
     ).T
-    effect, error = _pool_effects(effects, errors)
+    effect, error = pool_effects(effects, errors)
     shares = 1 / errors**2 / (1 / errors**2).sum()
     return estimates[0]._replace(
         effect=effect,
@@ -85,7 +85,7 @@ def omit_site(estimate: Estimate, row: int) -> Estimate | None:
 
 def _select_rows(estimate: Estimate, is_kept: NDArray[np.bool_]) -> Estimate:
     effects, errors = estimate.site_effects[is_kept], estimate.site_errors[is_kept]
-    effect, error = _pool_effects(effects, errors)
+    effect, error = pool_effects(effects, errors)
     precision_ratio = (1 / estimate.site_errors**2).sum() / (1 / errors**2).sum()
     return estimate._replace(
         effect=effect,
@@ -149,7 +149,7 @@ def _estimate_between_variance(effects: Floats, errors: Floats) -> float:
     return float(max(excess, 0) / (precisions.sum() * max(1 - (shares**2).sum(), 0.1)))
 
 
-def _pool_effects(effects: Floats, errors: Floats) -> tuple[float, float]:
+def pool_effects(effects: Floats, errors: Floats) -> tuple[float, float]:
     """Return the precision-weighted mean, and its error with the variance between the rows."""
     precisions = 1 / errors**2
     shares = precisions / precisions.sum()

@@ -71,6 +71,9 @@ class Tester:
                 )
         return [self._tests[key] for key in keys]
 
+    def is_table_test(self, key: TestKey) -> bool:
+        return key.regression is not None and self.regressions[key.regression].is_table
+
     def get_term_effects(self, regression_index: int) -> dict[Term, float]:
         """Return the `term_effects` of the regression's first family, without those of hidden variables."""
         positions = {variable: position for position, variable in enumerate(self.variables.tolist())}

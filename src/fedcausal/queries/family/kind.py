@@ -2,13 +2,18 @@
 
 from collections.abc import Sequence
 
+from fedcausal.privacy.interface import Mechanism
+from fedcausal.privacy.mechanism_part import MechanismPart
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price, Purpose
 from fedcausal.protocol.family_queries import FamilyQuery, validate_family_query
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery
 from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.answer_checks import check_layout
 from fedcausal.queries.family.answer import check_family_answer
+from fedcausal.queries.family.contingency import build_table_design, compute_table_answer
+from fedcausal.queries.family.contingency_answer import TABLE_ARRAY_NAMES, check_table_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.queries.kind import Computation, QueryKind
 
@@ -18,7 +23,8 @@ class FamilyKind(QueryKind[FamilyQuery]):
     prerequisites = (CountQuery(), MarginalQuery(), MomentQuery())
     sensitivity_argument = (
         "A record's weight in each family is chosen so that its contributions to all families stay within "
-        "one norm bound. See kernel.py for the bound, and release.py for the rounding errors."
+        "one norm bound. See kernel.py for the bound, and release.py for the rounding errors. "
+        "A record adds a fixed integer to at most one cell of each table: see contingency.py."
     )
 
     def validate_query(self, cohort: Cohort, dictionary: Dictionary, query: FamilyQuery) -> None:
@@ -33,28 +39,61 @@ class FamilyKind(QueryKind[FamilyQuery]):
     def compute_answers(
         self, computation: Computation[FamilyQuery], queries: Sequence[FamilyQuery]
     ) -> list[Arrays]:
-        cohort, dictionary, answers = computation.cohort, computation.dictionary, []
-        marginal_answer = computation.get_answer(MarginalQuery())
-        for query in queries:
-            mechanism = computation.get_mechanism(query)
-            precision = mechanism.floor_share / mechanism.min_record_count**2
-            design = build_design(
-                dictionary,
-                cohort.variable_names,
-                marginal_answer,
-                query,
-                mechanism.rho,
-                precision,
-                moment_answer=computation.get_answer(MomentQuery()),
-            )
-            if not computation.get_answer(CountQuery())["noise_deviation"][0]:
-                design = remove_clipping(design)
-            answers.append(
-                compute_family_answer(computation.table, design, mechanism, computation.thread_count)
-            )
-        return answers
+        return [_compute_answer(computation, query) for query in queries]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: FamilyQuery, arrays: Arrays
     ) -> None:
-        check_family_answer(query, arrays)
+        if query.tables:
+            check_table_answer(
+                query.tables, {name: arrays[name] for name in arrays.keys() & TABLE_ARRAY_NAMES}
+            )
+            arrays = {name: arrays[name] for name in arrays.keys() - TABLE_ARRAY_NAMES}
+        if query.families:
+            check_family_answer(query, arrays)
+        else:
+            check_layout(arrays, {})
+
+
+def _compute_answer(computation: Computation[FamilyQuery], query: FamilyQuery) -> Arrays:
+    mechanism = computation.get_mechanism(query)
+    if not query.tables:
+        return _compute_families(computation, query, mechanism)
+    arrays = _compute_tables(computation, query, MechanismPart(mechanism, query.table_share, "table "))
+    if not query.families:
+        return arrays
+    return {
+        **_compute_families(computation, query, MechanismPart(mechanism, 1 - query.table_share, "")),
+        **arrays,
+    }
+
+
+def _compute_families(
+    computation: Computation[FamilyQuery], query: FamilyQuery, mechanism: Mechanism
+) -> Arrays:
+    design = build_design(
+        computation.dictionary,
+        computation.cohort.variable_names,
+        computation.get_answer(MarginalQuery()),
+        query,
+        mechanism.rho,
+        mechanism.floor_share / mechanism.min_record_count**2,
+        moment_answer=computation.get_answer(MomentQuery()),
+    )
+    if not computation.get_answer(CountQuery())["noise_deviation"][0]:
+        design = remove_clipping(design)
+    return compute_family_answer(computation.table, design, mechanism, computation.thread_count)
+
+
+def _compute_tables(
+    computation: Computation[FamilyQuery], query: FamilyQuery, mechanism: Mechanism
+) -> Arrays:
+    design = build_table_design(
+        computation.dictionary,
+        computation.cohort.variable_names,
+        computation.get_answer(MarginalQuery()),
+        computation.get_answer(MomentQuery()),
+        query.tables,
+        mechanism,
+    )
+    return compute_table_answer(computation.table, query.tables, design, mechanism, computation.thread_count)

@@ -1,0 +1,123 @@
+"""Chooses the contingency tables of a round, if nearly all variables of the study are discrete.
+
+Discrete causes can interact in any pattern. An additive test then misses what a conditioner explains, and the
+pooled matrix predicts no separating set. See journal/contingency-tables.md.
+"""
+
+import math
+from collections.abc import Iterator, Set
+
+import numpy as np
+
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.design import Regression
+from fedcausal.independence.family.verdicts import Test
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.protocol.family_queries import MAX_TABLE_CELL_COUNT
+from fedcausal.protocol.tester import Verdict
+
+# With fewer such variables, a few tables would need a large part of the price.
+_MIN_TABULAR_SHARE = 0.9
+# Additive tests are saturated with fewer conditioners.
+_MIN_GIVEN_COUNT = 2
+_MAX_LEVEL_COUNT = 8
+# For each round.
+_MAX_TABLE_COUNT, _MAX_CELL_COUNT = 1000, 250_000
+# For each pair.
+_MAX_ADDED_COUNT = 3
+
+
+def plan_tables(evidence: Evidence) -> list[Regression]:
+    """Return the tables of the tests given the parents, and then those of other sets."""
+    summary = evidence.summary
+    tabular = frozenset(item for item in evidence.order if _is_tabular(summary, item))
+    if len(tabular) < _MIN_TABULAR_SHARE * len(evidence.order):
+        return []
+    answered = {
+        (item.child, x, item.variables)
+        for item in evidence.tester.regressions.values()
+        for x in item.tested
+        if item.is_table
+    }
+    tables, sizes = [], dict[frozenset[int], int]()
+    for item in dict.fromkeys(_propose_tables(evidence)):
+        variables = item.variables | {item.child}
+        size = count_table_cells(summary, variables)
+        is_affordable = len(sizes) < _MAX_TABLE_COUNT and sum(sizes.values()) + size <= _MAX_CELL_COUNT
+        if (
+            variables <= tabular
+            and len(item.variables) > _MIN_GIVEN_COUNT
+            and size <= MAX_TABLE_CELL_COUNT
+            and (is_affordable or variables in sizes)
+            and not all((item.child, x, item.variables) in answered for x in item.tested)
+            and summary.estimate_row_count(variables)
+            > parameters.MIN_ROW_SHARE * summary.estimate_row_count({item.child, *item.tested})
+        ):
+            tables.append(item)
+            sizes[variables] = size
+    return tables
+
+
+def count_table_cells(summary: Summary, variables: Set[int]) -> int:
+    return math.prod(len(summary.dictionary.variables[item].levels) for item in variables)
+
+
+def _is_tabular(summary: Summary, variable: int) -> bool:
+    level_count = len(summary.dictionary.variables[variable].levels)
+    return (
+        0 < level_count <= _MAX_LEVEL_COUNT
+        and variable not in summary.selectors
+        and not summary.has_follow_up(variable)
+    )
+
+
+def _create_table(y: int, members: Set[int], tested: Set[int], is_challenge: bool = False) -> Regression:
+    variables = frozenset({*members, *tested})
+    return Regression(y, frozenset(members), frozenset(tested), variables, 0.0, is_challenge, is_table=True)
+
+
+def _propose_tables(evidence: Evidence) -> Iterator[Regression]:
+    """Yield the most useful tables first."""
+    children = [y for y in evidence.order if y not in evidence.summary.inputs]
+    for y in children:
+        yield _create_table(y, evidence.parents[y], evidence.parents[y])
+    tests = [
+        test
+        for (x, y), test in evidence.tests.items()
+        if y in children
+        and not evidence.knowledge.is_required[x, y]
+        and evidence.summary.observed_shares[x, y]
+    ]
+    joined = [test for test in tests if test.verdict != Verdict.INDEPENDENT]
+    doubted = [
+        test
+        for test in tests
+        if evidence.edge_probabilities[test.key.pair] > parameters.CANDIDATE_PROBABILITY
+    ]
+    for x, y in (test.key.pair for test in joined + doubted):
+        if x not in evidence.parents[y]:
+            yield _create_table(y, evidence.parents[y], {x})
+    sets = [list(dict.fromkeys(_list_other_sets(evidence, test))) for test in joined]
+    for rank in range(max(map(len, sets), default=0)):
+        for test, own_sets in zip(joined, sets, strict=True):
+            for given in own_sets[rank : rank + 1]:
+                yield _create_table(test.key.y, given | {test.key.x}, {test.key.x}, is_challenge=True)
+
+
+def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]:
+    """Yield the sets that moment tests leave open, and those with common neighbours of the pair."""
+    x, y = test.key.pair
+    given, (is_linked, _, is_excluded) = evidence.parents[y] - {x}, evidence.neighbourhoods
+    challenges = evidence.open_challenges.get((x, y), [])[: parameters.MAX_CHALLENGE_COUNT]
+    yield from (item.key.given for item in challenges)
+    starts, matrix, _ = evidence.summary.correlations
+    squares = np.add.reduceat(matrix[evidence.summary.list_rows([x])] ** 2, starts[:-1], axis=1).sum(axis=0)
+    squares *= np.add.reduceat(matrix[evidence.summary.list_rows([y])] ** 2, starts[:-1], axis=1).sum(axis=0)
+    is_common = is_linked[x] & is_linked[y] & ~(is_excluded[:, x] & is_excluded[:, y])
+    common = sorted(set(np.flatnonzero(is_common).tolist()) - given, key=lambda item: (-squares[item], item))
+    added = common[:_MAX_ADDED_COUNT]
+    yield from (given | {item} for item in added)
+    if added:
+        yield given.union(added)
+        yield evidence.parents[x].union(added)
