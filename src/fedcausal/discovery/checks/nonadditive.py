@@ -10,7 +10,7 @@ from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
-from fedcausal.independence.family.verdicts import TestKey
+from fedcausal.independence.family.verdicts import TestKey, compute_notable_effect
 from fedcausal.protocol.tester import Verdict
 
 # The effect that omitted products can fake, relative to the measured products: a share for any variable,
@@ -65,6 +65,26 @@ def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 and not find_separating_challenge(evidence, (x, y))
             ):
                 yield Finding((x, y), UnresolvedReason.INTERACTION, (test.key,), given[0])
+
+
+def check_untabulated_tests(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """In a study with tables, a weak effect beside three or more conditioners needs a table and the orders.
+
+    An additive test omits the conditioners' interactions. And if no sampled graph has the edge, the moments
+    cannot propose the set without the common effect that may cause it.
+    """
+    for pair, test in evidence.tests.items() if evidence.tester.has_tables else ():
+        if (
+            test.verdict == Verdict.DEPENDENT
+            and len(test.key.given) > 2
+            and not (
+                evidence.tester.is_table_test(test.key)
+                and evidence.orders.edge_shares[pair] > parameters.MIN_LINK_SHARE
+            )
+            and abs(test.effect) < compute_notable_effect(evidence.summary, *pair)
+            and not find_separating_challenge(evidence, pair)
+        ):
+            yield Finding(pair, UnresolvedReason.INTERACTION, (test.key,), min(test.key.given))
 
 
 def check_joint_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:

@@ -15,6 +15,7 @@ from fedcausal.discovery.checks.nonadditive import (
     check_product_factors,
     check_screened_products,
     check_squares,
+    check_untabulated_tests,
 )
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
@@ -231,6 +232,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_product_factors,
     check_screened_products,
     check_higher_products,
+    check_untabulated_tests,
     check_joint_causes,
     check_squares,
 )

@@ -29,6 +29,9 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
         # Even a cancellation would hide no notable edge.
         limit = 1.0
+    if evidence.tester.has_tables:
+        # Discrete causes interact, which no sampled graph allows for.
+        limit = max(limit, parameters.MAX_CANCELLATION)
     for test in evidence.open_challenges[pair]:
         own_limit, dropped = limit, sorted(first.key.given - test.key.given)
         # No sampled graph has hidden causes. Those add an edge, which a subset of the parents removes.

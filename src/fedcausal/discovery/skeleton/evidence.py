@@ -22,7 +22,7 @@ from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
-from fedcausal.independence.family.verdicts import Pair, Test, TestKey, choose_test
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey, choose_test, compute_notable_effect
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_residual_variances
@@ -95,8 +95,22 @@ class Evidence:
         """The deciding test of each pair given the parents of its later variable."""
         tests, family_tests = self.moment_tests, dict[Pair, Test]()
         for test in self._run_tests(self.parent_keys):
-            family_tests[test.key.pair] = choose_test(family_tests.get(test.key.pair, test), test)
-        return tests | {pair: choose_test(tests[pair], test) for pair, test in family_tests.items()}
+            family_tests[test.key.pair] = self._choose_test(family_tests.get(test.key.pair, test), test)
+        return tests | {pair: self._choose_test(tests[pair], test) for pair, test in family_tests.items()}
+
+    def _choose_test(self, older: Test, newer: Test) -> Test:
+        """A table is exact, so it also overrules a more precise test whose lack of fit covers its effect."""
+        chosen = choose_test(older, newer)
+        if not self.tester.is_table_test(newer.key):
+            return chosen
+        if newer.verdict == Verdict.INDEPENDENT:
+            is_small = newer.upper < compute_notable_effect(self.summary, *newer.key.pair)
+            return newer if is_small and chosen.verdict == Verdict.INCONCLUSIVE else chosen
+        is_excused = (
+            chosen.verdict == Verdict.INDEPENDENT
+            and abs(chosen.effect) > parameters.DEPENDENT_Z * chosen.error
+        )
+        return chosen._replace(verdict=Verdict.INCONCLUSIVE) if is_excused else chosen
 
     @cached_property
     def residual_variances(self) -> Floats:
@@ -188,6 +202,12 @@ class Evidence:
                 test = choose_test(test, min(matches, key=lambda item: len(item.key.given ^ given)))
             if not _shows_dependence(test) and not self._are_inputs_excluded(test):
                 challenges[pair].append(test)
+        for pair in (test.key.pair for test in joined):
+            # The pooled matrix is additive, so it need not predict the separation that a table shows.
+            for test in family_tests.get(pair, ()):
+                is_open = self.tester.is_table_test(test.key) and not _shows_dependence(test)
+                if is_open and test not in challenges[pair]:
+                    challenges[pair].append(test)
         for (y, x), tests in family_tests.items():
             # These families have the earlier variable as their response.
             if (x, y) in self.tests and self.tests[x, y].verdict != Verdict.INDEPENDENT:

@@ -26,6 +26,7 @@ _MAX_LEVEL_COUNT = 8
 _MAX_TABLE_COUNT, _MAX_CELL_COUNT = 1000, 250_000
 # For each pair.
 _MAX_ADDED_COUNT = 3
+_MAX_SUBSTITUTE_VARIANCE = 0.3
 
 
 def plan_tables(evidence: Evidence) -> list[Regression]:
@@ -47,7 +48,7 @@ def plan_tables(evidence: Evidence) -> list[Regression]:
         is_affordable = len(sizes) < _MAX_TABLE_COUNT and sum(sizes.values()) + size <= _MAX_CELL_COUNT
         if (
             variables <= tabular
-            and len(item.variables) > _MIN_GIVEN_COUNT
+            and (item.is_challenge or len(item.variables) > _MIN_GIVEN_COUNT)
             and size <= MAX_TABLE_CELL_COUNT
             and (is_affordable or variables in sizes)
             and not all((item.child, x, item.variables) in answered for x in item.tested)
@@ -94,6 +95,7 @@ def _propose_tables(evidence: Evidence) -> Iterator[Regression]:
         test
         for test in tests
         if evidence.edge_probabilities[test.key.pair] > parameters.CANDIDATE_PROBABILITY
+        or abs(test.effect) > parameters.DEPENDENT_Z * test.error
     ]
     for x, y in (test.key.pair for test in joined + doubted):
         if x not in evidence.parents[y]:
@@ -115,9 +117,18 @@ def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]
     squares = np.add.reduceat(matrix[evidence.summary.list_rows([x])] ** 2, starts[:-1], axis=1).sum(axis=0)
     squares *= np.add.reduceat(matrix[evidence.summary.list_rows([y])] ** 2, starts[:-1], axis=1).sum(axis=0)
     is_common = is_linked[x] & is_linked[y] & ~(is_excluded[:, x] & is_excluded[:, y])
-    common = sorted(set(np.flatnonzero(is_common).tolist()) - given, key=lambda item: (-squares[item], item))
+    # The parents of y nearly fix these neighbours of x, so their own tests can miss an edge.
+    is_substitute = (
+        is_linked[x] & (evidence.residual_variances[y] < _MAX_SUBSTITUTE_VARIANCE) & ~is_excluded[:, y]
+    )
+    common = sorted(
+        set(np.flatnonzero(is_common | is_substitute).tolist()) - given - {y},
+        key=lambda item: (-squares[item], item),
+    )
     added = common[:_MAX_ADDED_COUNT]
     yield from (given | {item} for item in added)
+    if colliders := given.intersection(np.flatnonzero(is_common).tolist()):
+        yield given - colliders
     if added:
         yield given.union(added)
         yield evidence.parents[x].union(added)

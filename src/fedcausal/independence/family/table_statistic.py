@@ -12,6 +12,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedcausal.independence.family import parameters
 from fedcausal.independence.family.site_estimates import pool_effects
 from fedcausal.independence.family.statistic import Estimate
 from fedcausal.independence.moment.covariances import Floats
@@ -23,6 +24,10 @@ from fedcausal.queries.family.contingency_answer import TableCounts
 _THRESHOLD_Z = 2.0
 # With less information, in records of variance 1, a site's score is not normal.
 _MIN_INFORMATION = 5.0
+# With a larger error of the log odds ratio between the extreme levels, a test shows no independence.
+_MAX_LOG_ODDS_ERROR = 0.25
+# The estimated variance of a cell may be this factor too low.
+_VARIANCE_TOLERANCE = 1.25
 
 
 class TableFit:
@@ -55,7 +60,8 @@ class TableFit:
             for x_position, x_values in enumerate(self._list_features(x))
         ]
         if defined := [(position, item) for position, item in estimates if item]:
-            return defined
+            # The first feature decides unless another shows an effect.
+            return sorted(defined, key=lambda pair: -pair[1].lack_of_fit)
         # The set fixes one of the variables, as far as the noise shows. It may or may not separate them.
         ones, totals = np.ones(len(counts)), counts.sum(axis=(1, 2, 3)).clip(1)
         error = 1 / math.sqrt(totals.sum())
@@ -99,13 +105,23 @@ class TableFit:
         )
         effects = factor * (weights * covariances[is_used]).sum(axis=1) / site_information
         effect, error = pool_effects(effects, errors)
+        # Where the set nearly fixes one variable, even a strong effect leaves a small correlation.
+        log_odds_error = error / factor * np.ptp(x_values) * np.ptp(y_values)
+        if log_odds_error > _MAX_LOG_ODDS_ERROR and abs(effect) < parameters.DEPENDENT_Z * error:
+            return None
+        # Effects of both signs cancel in the mean over the cells. The test then has no verdict.
+        squares = covariances[is_used] ** 2 / np.maximum((information + noises)[is_used], 1e-30)
+        excess = float((weights * (squares / _VARIANCE_TOLERANCE - 1)).sum())
+        is_cancelled = abs(effect) < parameters.DEPENDENT_Z * error and excess > parameters.DEPENDENT_Z * (
+            math.sqrt(2 * (weights**2).sum()) + weights.max()
+        )
         shares = 1 / errors**2 / (1 / errors**2).sum()
         return Estimate(
             position,
             min(max(effect, -1.0), 1.0),
             error,
             math.sqrt(((shares * noise_errors) ** 2).sum()),
-            0.0,
+            float(is_cancelled),
             math.sqrt(y_squares[0, is_used].sum() / x_squares[0, is_used].sum()),
             effects,
             errors,

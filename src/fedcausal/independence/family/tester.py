@@ -51,6 +51,7 @@ class Tester:
             self.regressions |= usable
             self.rounds.append(list(usable))
             start += len(regressions)
+        self.has_tables = any(item.is_table for item in self.regressions.values())
         self.min_effect = rule.limits.min_effect
         self._tests: dict[TestKey, Test] = {}
 

@@ -6,21 +6,14 @@ lacks one of the variables, or if one has a subgroup or a follow-up time, which 
 Sensitivity. A record adds the integer multiplier w of a table to at most one of its cells. So the sums change
 by at most sqrt(sum(w**2)). The multipliers depend only on the query and on released answers.
 
-Floor. As in `noise_floor.py`, any change of the records that raises a count by 1 bounds its precision. For a
-cell of up to two variables V, move each variable of V between the cell's level and another, and spread every
-other variable evenly over its released levels. Only the tables with all of V move, each by a squared norm of
-w**2 * 2**|V| over the number of cells of its other variables. For a larger cell, move any three of its
-variables and hold the rest: the tables with those three move by w**2 * 8. A variable that is missing in the
-cell, or has a suppressed level, moves one cell of a table in place of two. A variable with k copies is not
-spread, and its factor 2 becomes 2 k / ln(2), as in `features.py`. The largest total is the count unit.
+Floor. `contingency_floor.py` gives the highest precision of any cell, whose root is the count unit.
 
 Gate. `apply_group_gate` tests the number of records in each table. A cell is protected by the floor.
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
-from itertools import combinations
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import NamedTuple
 
 import numpy as np
@@ -34,17 +27,16 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.family_queries import MAX_TABLE_CELL_COUNT, Table
 from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
 from fedcausal.queries.family.contingency_answer import TableCounts, encode_table_answer
-from fedcausal.queries.family.features import LN_2_LOWER_BOUND
+from fedcausal.queries.family.contingency_floor import TablePrecision
 from fedcausal.queries.group_gate import apply_group_gate
 from fedcausal.queries.marginal.answer import decode_marginals
-from fedcausal.queries.moment.copies import count_copies
+from fedcausal.queries.moment.copies import list_copy_pairs
 from fedcausal.queries.passes import sum_over_blocks
 
 Integers = NDArray[np.int64]
 
 _SUM_RHO_SHARE = 1 - GATE_RHO_SHARE
 _MAX_MULTIPLIER = 64
-_CONTRAST_SIZE = 3
 # The cells of this many records are computed at a time, in the CPU's cache.
 _TILE_ROW_COUNT = 2048
 
@@ -76,44 +68,34 @@ def build_table_design(
         if item.level_counts.any() and item.variable.name not in excluded_names
     }
     indices = [index for index, table in enumerate(tables) if is_released.keys() >= set(table.variables)]
+    if not indices:
+        return TableDesign([], np.zeros(0, np.int64), 0.0, is_released)
     used_names = {name for index in indices for name in tables[index].variables}
-    copy_counts = count_copies(variable_names, moment_answer, used_names)
-    level_counts = {name: int(flags.sum()) for name, flags in is_released.items()}
-    changes = [_list_squared_changes(tables[index].variables, level_counts, copy_counts) for index in indices]
-    loads = _sum_loads(changes, [1] * len(changes))
+    groups = _group_copies(variable_names, moment_answer, used_names)
+    level_counts = {groups[name]: int(is_released[name].sum()) for name in sorted(used_names)}
+    level_counts |= {group: 2 for group, count in Counter(groups.values()).items() if count > 1}
+    cells = TablePrecision(
+        [sorted({groups[name] for name in tables[index].variables}) for index in indices], level_counts
+    )
     variance = len(indices) / (2 * _SUM_RHO_SHARE * mechanism.rho)
-    free_load = variance * mechanism.floor_share / mechanism.min_record_count**2
-    limits = np.array([max(free_load, *map(loads.__getitem__, own)) for own in changes])
-    multipliers = (_MAX_MULTIPLIER * np.sqrt(limits.min(initial=np.inf) / limits)).astype(np.int64).clip(1)
-    count_unit = math.sqrt(max(_sum_loads(changes, multipliers.tolist()).values(), default=0.0))
+    limits = cells.compute_maxima(np.ones(len(indices))).clip(
+        variance * mechanism.floor_share / mechanism.min_record_count**2
+    )
+    multipliers = (_MAX_MULTIPLIER * np.sqrt(limits.min() / limits)).astype(np.int64).clip(1)
+    count_unit = math.sqrt(cells.compute_maxima(multipliers * multipliers).max())
     return TableDesign(indices, multipliers, count_unit * (1 + 1e-9), is_released)
 
 
-def _list_squared_changes(
-    names: Sequence[str], level_counts: Mapping[str, int], copy_counts: Mapping[str, int]
-) -> dict[tuple[str, ...], float]:
-    """Return, for each set of up to three of `names`, the squared norm by which its contrast moves a table."""
-    changes = {}
-    for size in range(_CONTRAST_SIZE + 1):
-        for members in combinations(sorted(names), size):
-            change = 2.0**size
-            for name in names:
-                if name in copy_counts:
-                    change *= copy_counts[name] / LN_2_LOWER_BOUND if name in members else 1
-                elif name not in members and size < _CONTRAST_SIZE:
-                    change /= level_counts[name]
-            changes[members] = change
-    return changes
-
-
-def _sum_loads(
-    changes: Sequence[Mapping[tuple[str, ...], float]], multipliers: Sequence[int]
-) -> dict[tuple[str, ...], float]:
-    loads = defaultdict[tuple[str, ...], float](float)
-    for own, multiplier in zip(changes, multipliers, strict=True):
-        for members, change in own.items():
-            loads[members] += multiplier * multiplier * change
-    return loads
+def _group_copies(
+    variable_names: Sequence[str], moment_answer: Arrays, used_names: Set[str]
+) -> dict[str, int]:
+    """Return a number for each of `used_names`. Variables that a chain of copies joins have the same."""
+    groups = np.arange(len(variable_names))
+    for first, second in zip(*list_copy_pairs(variable_names, moment_answer, used_names), strict=True):
+        groups[groups == groups[first]] = groups[second]
+    return {
+        name: int(group) for name, group in zip(variable_names, groups, strict=True) if name in used_names
+    }
 
 
 def compute_table_answer(

@@ -51,7 +51,7 @@ _TAIL_INTERVAL_COUNT = 2
 _MAX_SMOOTH_TAIL_WIDTH = 1.5
 # A narrower central interval indicates a tied value. Those of a uniform variable have at least 0.3.
 _MAX_TIED_WIDTH = 0.15
-LN_2_LOWER_BOUND = 0.693
+_LN_2_LOWER_BOUND = 0.693
 
 
 @dataclass(frozen=True, eq=False)
@@ -132,7 +132,7 @@ class FeatureTables:
             if table and (copy_count := self._copy_counts.get(feature.variable)):
                 # The cells of all subsets of k copies are one cell. If each member divides a cell's limit by
                 # c >= k / ln(2), they have at most (1 + 1 / c)**k - 1 <= 1 limits together.
-                factor = math.sqrt(copy_count / LN_2_LOWER_BOUND)
+                factor = math.sqrt(copy_count / _LN_2_LOWER_BOUND)
                 table = replace(table, jump=table.jump * factor, copy_factor=factor)
             self._tables[feature] = table
         return self._tables[feature]

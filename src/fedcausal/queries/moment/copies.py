@@ -78,12 +78,19 @@ def count_copies(
     variable_names: Sequence[str], moment_answer: Arrays, used_names: Collection[str]
 ) -> dict[str, int]:
     """Return, for each of `used_names` that has copies among them, their number with itself."""
+    counts = np.bincount(np.concatenate(list_copy_pairs(variable_names, moment_answer, used_names)))
+    return {variable_names[index]: 1 + int(counts[index]) for index in np.flatnonzero(counts).tolist()}
+
+
+def list_copy_pairs(
+    variable_names: Sequence[str], moment_answer: Arrays, used_names: Collection[str]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the indices of both variables of each pair of copies among `used_names`."""
     first, second = np.tril_indices(len(variable_names), -1)
     is_used = np.array([name in used_names for name in variable_names])
     is_pair = np.unpackbits(moment_answer["copy_pairs"], count=len(first)).astype(np.bool_)
     is_pair &= is_used[first] & is_used[second]
-    counts = np.bincount(np.append(first[is_pair], second[is_pair]))
-    return {variable_names[index]: 1 + int(counts[index]) for index in np.flatnonzero(counts).tolist()}
+    return first[is_pair], second[is_pair]
 
 
 def _list_units(feature_maps: Sequence[FeatureMap]) -> NDArray[np.intp]:
