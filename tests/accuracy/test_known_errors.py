@@ -62,7 +62,6 @@ def test_cause_that_a_derived_variable_cancels_is_not_separated():
     assert get_status(graph, "male", "death") != "separated"
 
 
-@mark_open("a family has no product of three causes")
 def test_discrete_network_has_no_false_edge():
     case = CASES["random_tables_30_5"]
     assert "false" not in find_errors(case, search_case(case, MEDIUM).graph)

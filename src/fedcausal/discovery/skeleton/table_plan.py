@@ -26,7 +26,7 @@ _MAX_LEVEL_COUNT = 8
 _MAX_TABLE_COUNT, _MAX_CELL_COUNT = 1000, 250_000
 # For each pair.
 _MAX_ADDED_COUNT = 3
-_MAX_SUBSTITUTE_VARIANCE = 0.3
+_MAX_SUBSTITUTE_VARIANCE = 0.7
 
 
 def plan_tables(evidence: Evidence) -> list[Regression]:
@@ -117,7 +117,7 @@ def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]
     squares = np.add.reduceat(matrix[evidence.summary.list_rows([x])] ** 2, starts[:-1], axis=1).sum(axis=0)
     squares *= np.add.reduceat(matrix[evidence.summary.list_rows([y])] ** 2, starts[:-1], axis=1).sum(axis=0)
     is_common = is_linked[x] & is_linked[y] & ~(is_excluded[:, x] & is_excluded[:, y])
-    # The parents of y nearly fix these neighbours of x, so their own tests can miss an edge.
+    # The parents of y explain much of these neighbours of x, so their own tests can miss an edge.
     is_substitute = (
         is_linked[x] & (evidence.residual_variances[y] < _MAX_SUBSTITUTE_VARIANCE) & ~is_excluded[:, y]
     )

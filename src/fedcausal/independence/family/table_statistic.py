@@ -105,17 +105,17 @@ class TableFit:
         )
         effects = factor * (weights * covariances[is_used]).sum(axis=1) / site_information
         effect, error = pool_effects(effects, errors)
+        shares, shared_error = 1 / errors**2 / (1 / errors**2).sum(), 1 / math.sqrt((1 / errors**2).sum())
+        is_null = abs(effect) < parameters.DEPENDENT_Z * shared_error
         # Where the set nearly fixes one variable, even a strong effect leaves a small correlation.
-        log_odds_error = error / factor * np.ptp(x_values) * np.ptp(y_values)
-        if log_odds_error > _MAX_LOG_ODDS_ERROR and abs(effect) < parameters.DEPENDENT_Z * error:
+        if is_null and shared_error / factor * np.ptp(x_values) * np.ptp(y_values) > _MAX_LOG_ODDS_ERROR:
             return None
         # Effects of both signs cancel in the mean over the cells. The test then has no verdict.
         squares = covariances[is_used] ** 2 / np.maximum((information + noises)[is_used], 1e-30)
-        excess = float((weights * (squares / _VARIANCE_TOLERANCE - 1)).sum())
-        is_cancelled = abs(effect) < parameters.DEPENDENT_Z * error and excess > parameters.DEPENDENT_Z * (
+        excess = (weights * (squares / _VARIANCE_TOLERANCE - 1)).sum()
+        is_cancelled = is_null and excess > parameters.DEPENDENT_Z * (
             math.sqrt(2 * (weights**2).sum()) + weights.max()
         )
-        shares = 1 / errors**2 / (1 / errors**2).sum()
         return Estimate(
             position,
             min(max(effect, -1.0), 1.0),
