@@ -61,7 +61,9 @@ def build_table_design(
     mechanism: Mechanism,
 ) -> TableDesign:
     """A table whose cells many other tables share gets more noise, so that the rest need only rho's."""
-    excluded_names = {item.name for item in (*dictionary.subgroups, *dictionary.follow_ups)}
+    excluded_names = {item.name for item in dictionary.subgroups} | {
+        item.name for item in dictionary.follow_ups
+    }
     is_released = {
         item.variable.name: item.level_counts > 0
         for item in decode_marginals(list(map(dictionary.get_variable, variable_names)), marginal_answer)
