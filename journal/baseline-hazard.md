@@ -35,6 +35,9 @@ The terms share one floor, and their noise made the baseline jagged. Halving the
 
 On seeds 301 to 312, the chosen rule covered in 116 of 120 studies of ten baselines, event rates and lengths of follow-up, with mean errors of at most 0.010.
 
+**Cost.** With a constant hazard and unequal follow-up, at 40 sites of a million records, the median width relative to a constant-hazard fit without noise rose from 1.50 to 1.81, at 30% of the allowance.
+Predicting 2.5 times the noise raised the default share to 100%, and gave only 1.63 on other seeds, so the price is unchanged. At 10 small sites the width rose from 2.3 to 2.9.
+
 Two designs were rejected on paper. A term of log time with a free coefficient (Aitkin and Clayton, 1980) makes the weights depend on the outcome. A separate round for the baseline has no covariance with the coefficients.
 
 ## The search's regressions
