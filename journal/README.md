@@ -10,6 +10,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [altered-values](altered-values.md) | Values that an exporting tool has altered |
 | [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
 | [answer-timing](answer-timing.md) | Keeping the time of an answer from showing a cohort's size |
+| [audit-trail](audit-trail.md) | The audit trail |
 | [baseline](baseline.md) | Baseline |
 | [baseline-hazard](baseline-hazard.md) | A piecewise baseline hazard |
 | [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
@@ -62,6 +63,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [moment-test](moment-test.md) | The moment test: features, statistics and verdicts |
 | [nightly-stability](nightly-stability.md) | A graph that changes only with the evidence |
 | [noise-sampler](noise-sampler.md) | The noise sampler |
+| [notifications-and-verifier](notifications-and-verifier.md) | The webhook's queue, the detached secret and the stored verifier |
 | [null-rates-and-weak-effects](null-rates-and-weak-effects.md) | Null rejections above alpha, and weak edges |
 | [omop-extraction](omop-extraction.md) | One study file for OMOP databases |
 | [order-sampling](order-sampling.md) | Sampling causal orders under a pairwise score |
@@ -103,12 +105,14 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [sensitivity-and-clipping](sensitivity-and-clipping.md) | Sensitivity of the Gram matrix |
 | [separators](separators.md) | When a test may remove an edge, and when it gives a mark |
 | [shared-answers](shared-answers.md) | Why answers are shared by tests |
+| [sign-in](sign-in.md) | Roles, sessions and the institution's certificate |
 | [simulator](simulator.md) | The simulator |
+| [site-differences](site-differences.md) | Describing variables, and finding a site that differs |
 | [site-history](site-history.md) | The steward's history |
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
-| [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Which changed tests were as strict, and which were restored |
+| [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Review of the test changes of release 0.8.0 |
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |

@@ -14,7 +14,7 @@ from fedcausal.protocol.tester import TestBatch as Batch
 
 DICTIONARY = build_dictionary([Variable(f"v{index:03}", "continuous") for index in range(101)])
 THRESHOLDS = Thresholds(0.01, 0.002, 0.3), Thresholds(0.2, 0.03, 0.05)
-# Of what 5bd2c7f, b5d498b, 226c72b, 13145bf, 7fe1edd, 4c0182a and 82b404f return for `create_segments()`.
+# Of what the last commit of each version, as `evidence/releases.py` names it, returns for `create_segments`.
 DIGESTS = {
     1: "ff01364bacb0a63025490986d97d37eb",
     2: "8ae02eb4afd8aef38bfe4c9479dd829e",
@@ -23,10 +23,11 @@ DIGESTS = {
     5: "11603dca324e732af90c8b17e9c8fd47",
     6: "11603dca324e732af90c8b17e9c8fd47",
     7: "11603dca324e732af90c8b17e9c8fd47",
+    8: "0064736364f404bd2f4dce1fec464fa8",
 }
 
 
-def create_segments():
+def create_segments(version):
     """Return each pair's unconditional test and one conditional test, with every verdict and flag."""
     generator, segments = np.random.RandomState(1), []
     x, y = (indices.astype(np.int16) for indices in np.triu_indices(100, 1))
@@ -43,14 +44,18 @@ def create_segments():
         records["all_sites_z_score"] = np.where(draw_values(1) < 0.1, records["z_score"], draw_values(50))
         records["record_count"], records["site_count"] = draw_values(1e6), draw_values(100)
         records["has_opposite_signs"] = draw_values(1) > 0.3
+        if version >= 8:
+            records["notable_effect"], records["path_misfit"] = draw_values(0.05), draw_values(0.02)
+            records["sign_free_effect"] = draw_values(0.1) * (draw_values(1) > 0.3)
+            records["limitations"] = draw_values(6) % 4
         given = np.full((len(x), given_count), 100, np.int16)
-        segments.append(encode_segment(Batch(x, y, given, given[:, :0]), records, format_version=1))
+        segments.append(encode_segment(Batch(x, y, given, given[:, :0]), records, 1 if version < 8 else 2))
     return segments
 
 
 @pytest.mark.parametrize("version", DIGESTS)
 def test_stored_tests_read_as_in_their_own_release(version):
-    inspector = Inspector(Roster(DICTIONARY, (), version), None, DecidedTests(create_segments()))
+    inspector = Inspector(Roster(DICTIONARY, (), version), None, DecidedTests(create_segments(version)))
     summaries = [test.summary for item in THRESHOLDS for test in inspector.list_tests(0, 10_000, item)]
     assert len({summary.verdict for summary in summaries}) == 4
     assert len({flag for summary in summaries for flag in summary.flags}) == 3
@@ -58,7 +63,7 @@ def test_stored_tests_read_as_in_their_own_release(version):
 
 
 def test_stored_record_keeps_its_bytes_and_its_format():
-    segment = create_segments()[0]
+    segment = create_segments(7)[0]
     inspector = Inspector(Roster(DICTIONARY, (), 7), None, DecidedTests([segment]))
 
     records = [test.record for test in inspector.list_tests(0, 10_000, Thresholds())]

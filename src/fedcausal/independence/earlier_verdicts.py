@@ -1,4 +1,4 @@
-"""The summaries of stored tests of test code versions 1 to 7, by the rules of those versions.
+"""The summaries of stored tests of test code versions 1 to 8, by the rules of those versions.
 
 A decided test reads the same in every later release. So the rules and constants here belong to the stored
 format, share nothing with `verdicts.py` or `parameters.py`, and never change.
@@ -18,7 +18,7 @@ from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
 
-LAST_EARLIER_VERSION = 7
+LAST_EARLIER_VERSION = 8
 
 
 class _Bounds(NamedTuple):
@@ -29,6 +29,17 @@ class _Bounds(NamedTuple):
     is_borderline: NDArray[np.bool_]
 
 
+class _Judgement(NamedTuple):
+    verdicts: list[VerdictName]
+    effect: NDArray[np.floating]
+    lower: NDArray[np.floating]
+    upper: NDArray[np.floating]
+    net_z_score: NDArray[np.floating]
+    is_borderline: NDArray[np.bool_]
+    is_discounted: NDArray[np.bool_]
+    is_site_specific: NDArray[np.bool_]
+
+
 def summarize_earlier_tests(
     version: int,
     batch: TestBatch,
@@ -37,10 +48,92 @@ def summarize_earlier_tests(
     thresholds: Thresholds,
 ) -> list[TestSummary]:
     comparison_count = 4 * max(len(names) * (len(names) - 1) // 2, 1)
+    records = get_records(batch)
+    if version == 8:
+        judgement = _judge_version_8(records, comparison_count, thresholds)
+    else:
+        no_variables = np.empty((len(batch), 0), np.int16)
+        pairs = get_records(TestBatch(batch.x, batch.y, no_variables, no_variables))
+        judgement = _judge_versions_1_to_7(version, records, pairs, comparison_count, thresholds)
+    is_heterogeneous = (records["heterogeneity"] > 0.5) | (records["has_opposite_signs"] > 0)
+    summaries = []
+    for row, (key, verdict) in enumerate(zip(list_keys(batch, names), judgement.verdicts, strict=True)):
+        flags = {
+            "borderline": judgement.is_borderline[row],
+            "heterogeneous": (verdict == "dependent" and is_heterogeneous[row])
+            or judgement.is_discounted[row],
+            "site_specific": verdict == "independent" and judgement.is_site_specific[row],
+        }
+        summaries.append(
+            TestSummary(
+                key,
+                verdict,
+                effect=_round_figure(judgement.effect[row]),
+                effect_lower=_round_figure(np.float32(judgement.lower[row])),
+                effect_upper=_round_figure(np.float32(judgement.upper[row])),
+                log_p=_round_figure(_compute_log_p(float(judgement.net_z_score[row]))),
+                record_count=float(records["record_count"][row].round()),
+                site_count=int(records["site_count"][row]),
+                heterogeneity=_round_figure(records["heterogeneity"][row]),
+                flags=tuple(name for name, is_set in flags.items() if is_set),
+            )
+        )
+    return summaries
+
+
+def _judge_version_8(records: Records, comparison_count: int, thresholds: Thresholds) -> _Judgement:
+    tail = min(NormalDist().cdf(-5.0), 0.01 / comparison_count) * thresholds.alpha / 0.01
+    critical_z, is_testable = round(-NormalDist().inv_cdf(max(tail, 1e-300)), 4), records["site_count"] > 0
+    stored_effect, null_z = records["effect"].astype(float), min(3.5, critical_z)
+    error = np.maximum(records["standard_error"], stored_effect / np.maximum(records["z_score"], 2)).clip(
+        1e-15
+    )
+    noise_error = error * np.sqrt(records["noise_share"].clip(0, 1))
+    misfit = records["misfit"].astype(float) + records["path_misfit"]
+    small_effect = 0.6 * records["notable_effect"]
+    min_effect = np.minimum(min(thresholds.min_effect, 0.002), small_effect)
+    null_limit = np.maximum(null_z * error, min_effect)
+    threshold = np.maximum(np.maximum(critical_z * error, null_limit + 2.5 * noise_error), 2 * min_effect)
+
+    def judge_effects(effect: NDArray[np.float64]) -> NDArray[np.str_]:
+        effect = np.maximum(effect - max(thresholds.min_effect - 0.002, 0), 0)
+        is_dependent = (effect - misfit > threshold) & (effect - misfit - null_z * error > min_effect)
+        is_null = (effect <= null_limit) | (effect <= np.minimum(null_limit + misfit, small_effect))
+        is_null &= effect + misfit + 3.5 * error < thresholds.max_undetected_effect
+        outcomes = (
+            (~is_testable, "untestable"),
+            (records["sign_free_effect"] > thresholds.min_effect, "dependent"),
+            (records["sign_free_effect"] > 0, "inconclusive"),
+            (is_dependent, np.where(records["limitations"] & 1, "inconclusive", "dependent")),
+            (is_null & (records["limitations"] & 2 == 0), "independent"),
+        )
+        return np.select([item[0] for item in outcomes], [item[1] for item in outcomes], "inconclusive")
+
+    effect, margin = np.abs(stored_effect) * is_testable, misfit + 3.5 * error
+    verdicts, shift = judge_effects(effect), 3.0 * noise_error.astype(np.float32)
+    is_dependent = verdicts == "dependent"
+    shift = np.where(is_dependent, -np.minimum(shift, effect.astype(np.float32)), shift)
+    z_score = records["all_sites_z_score"]
+    overall_lower = records["all_sites_effect"] * (1 - critical_z / np.maximum(z_score, 1))
+    excess = np.maximum(stored_effect - records["misfit"] - records["path_misfit"] - thresholds.min_effect, 0)
+    return _Judgement(
+        verdicts.tolist(),
+        effect,
+        np.maximum(effect - margin, 0),
+        np.where(is_testable, np.minimum(effect + margin, 1), 1),
+        records["z_score"] * excess / np.maximum(stored_effect, 1e-30),
+        is_dependent != (judge_effects(np.abs(stored_effect + shift)) == "dependent"),
+        (records["misfit"] == records["effect"]) & (stored_effect > 0),
+        (z_score != records["z_score"]) & (overall_lower > thresholds.min_effect),
+    )
+
+
+def _judge_versions_1_to_7(
+    version: int, records: Records, pairs: Records, comparison_count: int, thresholds: Thresholds
+) -> _Judgement:
+    """`pairs` has the unconditional test of each record's pair."""
     critical_z = max(round(-NormalDist().inv_cdf(max(thresholds.alpha / comparison_count, 1e-300)), 4), 1e-3)
-    records, min_effect = get_records(batch), thresholds.min_effect
-    no_variables = np.empty((len(batch), 0), np.int16)
-    pairs = get_records(TestBatch(batch.x, batch.y, no_variables, no_variables))
+    min_effect = thresholds.min_effect
     bounds = (_bound_version_1 if version == 1 else _bound_version_2)(records, critical_z, thresholds)
     effect, error = (records[name].astype(float) for name in ("effect", "standard_error"))
     lower, is_testable = np.maximum(bounds.shrunk_effect - records["misfit"], 0), records["site_count"] > 0
@@ -62,31 +155,11 @@ def summarize_earlier_tests(
         ["untestable", "inconclusive", "dependent", "inconclusive"],
         "independent",
     ).tolist()
-
-    is_heterogeneous = (records["heterogeneity"] > 0.5) | (records["has_opposite_signs"] > 0)
     upper = np.where(is_testable, np.minimum(bounds.upper, 1), 1)
-    net_z_scores, summaries = _compute_net_z_scores(records, min_effect).tolist(), []
-    for row, (key, verdict) in enumerate(zip(list_keys(batch, names), verdicts, strict=True)):
-        flags = {
-            "borderline": bounds.is_borderline[row],
-            "heterogeneous": (verdict == "dependent" and is_heterogeneous[row]) or is_discounted[row],
-            "site_specific": verdict == "independent" and is_site_specific[row],
-        }
-        summaries.append(
-            TestSummary(
-                key,
-                verdict,
-                effect=_round_figure(effect[row]),
-                effect_lower=_round_figure(np.float32(lower[row])),
-                effect_upper=_round_figure(np.float32(upper[row])),
-                log_p=_round_figure(_compute_log_p(net_z_scores[row])),
-                record_count=float(records["record_count"][row].round()),
-                site_count=int(records["site_count"][row]),
-                heterogeneity=_round_figure(records["heterogeneity"][row]),
-                flags=tuple(name for name, is_set in flags.items() if is_set),
-            )
-        )
-    return summaries
+    net_z_scores = _compute_net_z_scores(records, min_effect)
+    return _Judgement(
+        verdicts, effect, lower, upper, net_z_scores, bounds.is_borderline, is_discounted, is_site_specific
+    )
 
 
 def _bound_version_1(records: Records, critical_z: float, thresholds: Thresholds) -> _Bounds:

@@ -172,7 +172,7 @@ class Inspector:
             summaries = summarize_earlier_tests(version, batch, dictionary.names, get_records, thresholds)
         else:
             summaries = self.create_verdict_rule(thresholds, get_records).summarize_tests(batch, dictionary)
-        format_version = 1 if version <= LAST_EARLIER_VERSION else SEGMENT_FORMAT_VERSION
+        format_version = 1 if version < 8 else SEGMENT_FORMAT_VERSION
         records = get_stored_bytes(get_records(batch), format_version)
         return [
             InspectedTest(summary, record.tobytes())
