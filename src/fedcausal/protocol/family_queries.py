@@ -31,7 +31,7 @@ MAX_FILTER_COUNT = 8
 # The cells of one table, and of all tables of a query, which bounds their answer at 4 MB.
 MAX_TABLE_CELL_COUNT, MAX_CELL_COUNT = 4096, 1_000_000
 MAX_TABLE_COUNT = 4096
-_MAX_TABLE_VARIABLE_COUNT = 12
+MAX_TABLE_VARIABLE_COUNT = 12
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -146,8 +146,8 @@ class Family(_Record, frozen=True):
 class Table(_Record, frozen=True):
     """The contingency table of some discrete variables, each with its number of levels in the dictionary."""
 
-    variables: Annotated[tuple[_Name, ...], Meta(max_length=_MAX_TABLE_VARIABLE_COUNT)]
-    level_counts: Annotated[tuple[int, ...], Meta(max_length=_MAX_TABLE_VARIABLE_COUNT)]
+    variables: Annotated[tuple[_Name, ...], Meta(max_length=MAX_TABLE_VARIABLE_COUNT)]
+    level_counts: Annotated[tuple[int, ...], Meta(max_length=MAX_TABLE_VARIABLE_COUNT)]
 
     @property
     def cell_count(self) -> int:
