@@ -16,6 +16,7 @@ from fedcausal.site.lifecycle.calendar_updates import build_forecast
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site
 from fedcausal.site.lifecycle.snapshots import fetch_dictionary, take_snapshot
 from fedcausal.site.lifecycle.state import Approval, PopulationApproval
+from fedcausal.site.publication import computation
 from tests.site.test_noise_floor import (
     CHANGE_COUNT,
     generate_neighbours,
@@ -33,12 +34,15 @@ def site(tmp_path):
 
 
 def start_site(site, coordinator, dictionary, table, conditions, **options):
-    """Return the first offer of a site that has approved one population for each condition."""
+    """Return the first offer of a site that has approved one population for each condition or tuple."""
     enrol_site(site.path, coordinator.invitation, SECRET)
     take_snapshot(site.path, table, dictionary)
     approve_study(site.path, approval := Approval(dictionary.names, BudgetOptions(**options)))
     price = get_population_price(build_forecast(site.directory).config.table)
-    populations = (Population(f"p{index}", (item,)) for index, item in enumerate(conditions))
+    populations = (
+        Population(f"p{index}", item if isinstance(item, tuple) else (item,))
+        for index, item in enumerate(conditions)
+    )
     approve_study(
         site.path,
         replace(approval, populations=tuple(PopulationApproval(item, price) for item in populations)),
@@ -130,3 +134,35 @@ def test_coordinator_cannot_select_a_population_through_the_dictionary(site, coo
     coordinator.dictionary = apply_population(expected, Population("women", (Condition("female", ("1",)),)))
     enrol_site(site.path, coordinator.invitation, SECRET)
     assert fetch_dictionary(site.path) == expected
+
+
+@pytest.mark.parametrize("row_count", [5, 6, 20_000])
+def test_delay_of_a_population_count_reads_no_exact_row_count(site, coordinator, monkeypatch, row_count):
+    """A cohort that fails its count gate must not show its size through the scale of the delay."""
+    dictionary, table, _ = generate_neighbours(("binary", "binary"), 0, row_count=20_000)
+    table = MemoryTable({name: column[:row_count] for name, column in table.columns.items()})
+    offer = start_site(site, coordinator, dictionary, table, [Condition("z0", lower=0.0)])
+    coordinator.request_answers(SCREENING_QUERIES)
+    delays = []
+    monkeypatch.setattr(computation, "draw_delay", lambda *arguments: delays.append(arguments) or 0.0)
+    coordinator.request_answers([CountQuery()], offer.populations[0].export.first_cohort_id)
+    [(_, record_count, deviation, _)] = delays
+    assert record_count == 4 * deviation
+
+
+@pytest.mark.parametrize("options", [{}, {"lifetime_rho": 50}], ids=str)
+def test_crossed_strata_keep_the_floor_of_the_cell_that_fails_its_gate(site, coordinator, options):
+    """The totals of three strata show the fourth. Its records come from two of them, in equal parts."""
+    dictionary, table, _ = generate_neighbours(("binary", "binary"), 0)
+    x, y = (table.columns[name].copy() for name in "xy")
+    x[np.flatnonzero(x & y)[5:]] = 0
+    table, changed = MemoryTable(table.columns | {"x": x, "y": y}), {"x": x.copy(), "y": y.copy()}
+    for name, is_source in (("x", x < y), ("y", y < x)):
+        changed[name][np.flatnonzero(is_source)[: CHANGE_COUNT // 2]] = 1
+    strata = [(Condition("x", (first,)), Condition("y", (second,))) for first in "01" for second in "01"]
+    offer = start_site(site, coordinator, dictionary, table, strata, **options)
+    deviation, count = measure_deviation(
+        coordinator, offer, dictionary, table, MemoryTable(table.columns | changed)
+    )
+    assert count == 3
+    assert 10 <= deviation < 200

@@ -31,7 +31,8 @@ MAX_FILTER_COUNT = 8
 # The cells of one table, and of all tables of a query, which bounds their answer at 4 MB.
 MAX_TABLE_CELL_COUNT, MAX_CELL_COUNT = 4096, 1_000_000
 MAX_TABLE_COUNT = 4096
-MAX_TABLE_VARIABLE_COUNT = 12
+# With more, the tables of two rounds together approach the noise floor: see contingency_floor.py.
+MAX_TABLE_VARIABLE_COUNT = 8
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -312,6 +313,10 @@ def _validate_tables(dictionary: Dictionary, query: FamilyQuery) -> None:
             raise InputError(
                 f"table {index} has variables {names} and level_counts {sizes}; "
                 "expected distinct variables, and a count of at least 2 for each"
+            )
+        if len(names) > MAX_TABLE_VARIABLE_COUNT:
+            raise InputError(
+                f"table {index} has {len(names)} variables; the limit is {MAX_TABLE_VARIABLE_COUNT}"
             )
         if table.cell_count > MAX_TABLE_CELL_COUNT:
             raise InputError(

@@ -14,7 +14,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.protocol.family_queries import MAX_TABLE_CELL_COUNT
+from fedcausal.protocol.family_queries import MAX_TABLE_CELL_COUNT, MAX_TABLE_VARIABLE_COUNT
 from fedcausal.protocol.tester import Verdict
 
 # With fewer such variables, a few tables would need a large part of the price.
@@ -50,6 +50,7 @@ def plan_tables(evidence: Evidence) -> list[Regression]:
             variables <= tabular
             and (item.is_challenge or len(item.variables) > _MIN_GIVEN_COUNT)
             and size <= MAX_TABLE_CELL_COUNT
+            and len(variables) <= MAX_TABLE_VARIABLE_COUNT
             and (is_affordable or variables in sizes)
             and not all((item.child, x, item.variables) in answered for x in item.tested)
             and summary.estimate_row_count(variables)

@@ -15,6 +15,9 @@ That allows the estimator to know all records with a missing value or a suppress
 variable is missing is no more precise than the cell of its other variables, because only the tables without
 that variable count its records. Copies of a variable are one variable, of whose joint levels all but two are
 taken to be known.
+
+The precisions of two queries can exceed their sum, because each can measure the interactions that limit the
+other. MAX_TABLE_VARIABLE_COUNT limits that gain: see journal/privacy-review-of-0.9.0.md.
 """
 
 from collections.abc import Mapping, Sequence

@@ -21,6 +21,9 @@ from fedcausal.site.storage.directory import SiteDirectory
 
 # The body that is charged for CountQuery when its gate fails: the refusal, too, depends on the records.
 GATED_BODY = b""
+# No noisy count precedes that of a population, so its delay takes the source to have this many deviations of
+# that count in records. A source that can pass the gate has more. The exact number would show in the delay.
+_MIN_SOURCE_DEVIATIONS = 4
 
 
 class AnswerComputer:
@@ -105,7 +108,7 @@ class AnswerComputer:
         finally:
             if answerer.dictionary.population and CountQuery() not in known:
                 scale = compute_noise_scale(1.0, get_query_price(answerer.cohort, CountQuery()).rho)
-                self._wait_after_pass(answerer, started_at, max(answerer.table.row_count, 1), scale)
+                self._wait_after_pass(answerer, started_at, _MIN_SOURCE_DEVIATIONS * scale, scale)
         started_at, known = time.monotonic(), {**known, **computed}
         if bodies := answerer.compute_bodies(query_ids, known):
             count = decode_arrays(known[CountQuery()])
