@@ -20,6 +20,7 @@ import msgspec
 from fedcausal.api import endpoints as api
 from fedcausal.api import population_endpoints
 from fedcausal.api.population_endpoints import PopulationStatus
+from fedcausal.api.study_endpoints import LIST_STUDIES, StudyStatus
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import (
     EffectRequest,
@@ -40,6 +41,7 @@ from fedcausal.protocol.files import remove_output, write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
+from fedcausal.protocol.study_names import check_study_name, get_selected_study
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
 from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints
@@ -119,9 +121,13 @@ class Client:
     """Connects to whichever replica can serve. `search_id` defaults to the latest official graph."""
 
     def __init__(
-        self, credential: Credential | Path | str | None = None, retry_timeout: float = 30.0
+        self,
+        credential: Credential | Path | str | None = None,
+        retry_timeout: float = 30.0,
+        study: str | None = None,
     ) -> None:
-        """`credential` defaults to the file that FEDCAUSAL_CREDENTIAL names."""
+        """`credential` defaults to FEDCAUSAL_CREDENTIAL, and `study` to FEDCAUSAL_STUDY."""
+        self._study_name = get_selected_study() if study is None else check_study_name(study)
         credential = credential or os.environ.get(CREDENTIAL_VARIABLE)
         if not credential:
             raise InputError(f"no credential file: pass one with --credential, or set {CREDENTIAL_VARIABLE}")
@@ -136,7 +142,7 @@ class Client:
     def _create_connection(self) -> Connection:
         path, credential = self._credential_path, self._credential
         witness = open_witness(path, credential.cluster_id) if path else None
-        return Connection(credential, self._retry_timeout, witness=witness)
+        return Connection(credential, self._retry_timeout, witness=witness, study_name=self._study_name)
 
     @property
     def _connection(self) -> Connection:
@@ -282,6 +288,9 @@ class Client:
 
     def delete_schedule(self, name: str) -> None:
         self._call(api.DELETE_SCHEDULE, name=name)
+
+    def list_studies(self) -> list[StudyStatus]:
+        return self._call(LIST_STUDIES)
 
     def define_population(self, name: str, where: str) -> PopulationStatus:
         """`where` is a text such as "female = 1 and age >= 65". Pass `population=name` to a search."""

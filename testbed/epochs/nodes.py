@@ -26,7 +26,6 @@ from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.roster import Plan, PlanRound, Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.site.lifecycle import commands
-from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.quotes import quote_export
 from fedcausal.site.lifecycle.state import Approval, CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.lifecycle.transitions import apply_command
@@ -36,6 +35,7 @@ from fedcausal.site.publication.authorization import (
     Request,
     authorize_offers,
     authorize_request,
+    build_authority,
 )
 from fedcausal.site.publication.offer import build_offer
 
@@ -56,12 +56,13 @@ class SimulatedSite:
         self.records: dict[str, tuple[range, tuple[str, ...], int]] = {}
         # By cohort id, kept after the manifest has dropped the cohort.
         self.cohort_patients: dict[str, list[range]] = {}
+        # Only for a further study, which shares `keys` and `charges` with it.
+        self.default_study: SimulatedSite | None = None
         self._offer: tuple[SiteConfig, int, Offer] | None = None
 
     @property
     def authority(self) -> Authority:
-        populations = list_population_exports(self.config, self.keys)
-        return Authority(self.config, self.config.list_offered_exports(self.keys), populations=populations)
+        return build_authority(self.config, self.keys, self.default_study and self.default_study.config)
 
     def apply_command(self, command: commands.Command) -> None:
         self.config = apply_command(self.config, command)
@@ -70,7 +71,8 @@ class SimulatedSite:
     def advance_date(self, today: date) -> None:
         self.today = today
         if self.is_serving and self.config.is_advance_due(today, self.keys):
-            command = commands.AdvanceDate(today, self.charges, self.keys, self._project_entry)
+            site_table = self.default_study.config.table if self.default_study else None
+            command = commands.AdvanceDate(today, self.charges, self.keys, self._project_entry, site_table)
             self.config = apply_command(self.config, command)
 
     def freeze_records(self, patients: range, revision: int) -> CohortEntry:

@@ -8,6 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from fedcausal.api import audit, population_endpoints, sign_in, webhooks
 from fedcausal.api import endpoints as api
+from fedcausal.api import study_endpoints
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.evidence.verification.verifier import verify_bundle
@@ -21,7 +22,7 @@ from testbed.scripted_site import DICTIONARY
 
 ENDPOINTS = [
     value
-    for module in (api, audit, endpoints, population_endpoints, sign_in, webhooks)
+    for module in (api, audit, endpoints, population_endpoints, sign_in, study_endpoints, webhooks)
     for value in vars(module).values()
     if isinstance(value, api.Endpoint)
 ]

@@ -54,6 +54,7 @@ ROUTES_BY_ROLE = {
         "GET /v1/cluster/link-probe",
         "GET /v1/identity",
         "GET /v1/sites",
+        "GET /v1/studies",
     ],
     "viewer": [
         "GET /v1/dictionary",
@@ -114,6 +115,9 @@ ROUTES_BY_ROLE = {
         "GET /v1/cluster/segments/{digest}",
         "GET /v1/cluster/state",
         "PUT /v1/dictionary",
+        "PUT /v1/studies/{name}",
+        "PUT /v1/studies/{name}/members/{member}",
+        "DELETE /v1/studies/{name}/members/{member}",
         "PUT /v1/identities/{name}",
         "POST /v1/identities/{name}/reinstate",
         "DELETE /v1/identities/{name}/token",

@@ -7,8 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.ingest.table import MemoryTable
-from fedcausal.privacy.population_charges import get_population_price
 from fedcausal.privacy.prices import BudgetOptions
+from fedcausal.privacy.study_charges import quote_study_price
 from fedcausal.protocol.population import Condition, Population
 from fedcausal.protocol.population_definition import apply_population
 from fedcausal.protocol.queries import CountQuery
@@ -38,7 +38,7 @@ def start_site(site, coordinator, dictionary, table, conditions, **options):
     enrol_site(site.path, coordinator.invitation, SECRET)
     take_snapshot(site.path, table, dictionary)
     approve_study(site.path, approval := Approval(dictionary.names, BudgetOptions(**options)))
-    price = get_population_price(build_forecast(site.directory).config.table)
+    price = quote_study_price(build_forecast(site.directory).config.table)
     populations = (
         Population(f"p{index}", item if isinstance(item, tuple) else (item,))
         for index, item in enumerate(conditions)

@@ -473,6 +473,8 @@ class WorkUpdate(msgspec.Struct, frozen=True):
     dropped_batch_ids: tuple[str, ...] = ()
     # The stored offer is from a backup, or has another answer version: send the ledger and offer again.
     needs_offer: bool = False
+    # The site's studies. It may be empty for a site that has only the default one.
+    study_names: tuple[str, ...] = ()
 
 
 class ChargedAnswer(msgspec.Struct, frozen=True):

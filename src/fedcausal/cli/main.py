@@ -24,9 +24,11 @@ from fedcausal.cli import (
     operator_sign_in,
     operator_webhook,
     site,
+    study,
 )
 from fedcausal.cli.analyst_output import print_line
 from fedcausal.cli.repeated_options import refuse_repeated_options
+from fedcausal.cli.study_option import add_study_option
 from fedcausal.protocol.errors import FedcausalError, InputError
 
 _LOCAL_PANEL = "With all files on one machine"
@@ -80,6 +82,13 @@ operator.cluster_app.command("delete-webhook")(operator_webhook.delete_webhook_c
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
 app.command("sbom", rich_help_panel=_DEPLOYMENT_PANEL)(bill_of_materials.write_sbom_command)
+app.add_typer(study.study_app, name="study", rich_help_panel=_DEPLOYMENT_PANEL)
+for group in (app, analyst_search.search_app, analyst_population.population_app, analyst_graph.graph_app):
+    add_study_option(group)
+add_study_option(operator.cluster_app, ("status", "invite", "set-dictionary", "confirm-consent", "archive"))
+add_study_option(
+    site.site_app, ("check", "snapshot", "approve", "replace", "retract", "withdraw", "recover", "status")
+)
 refuse_repeated_options(app)
 
 

@@ -142,8 +142,10 @@ def withdraw_site(site_directory: SiteArgument) -> None:
     from fedcausal.site.storage.directory import SiteDirectory
 
     enrolment.withdraw_site(site_directory)
-    print_line("Withdrawn, and the coordinator has confirmed it. No new graph uses this site.")
-    approval = SiteDirectory(site_directory).read_config().approval
+    directory = SiteDirectory(site_directory)
+    scope = f" of study {directory.study_name}" if directory.is_further_study else ""
+    print_line(f"Withdrawn, and the coordinator has confirmed it. No new graph{scope} uses this site.")
+    approval = directory.read_config().approval
     if approval and approval.allows_evidence_bundles:
         return print_line("Published graphs and their evidence remain.")
     print_line(

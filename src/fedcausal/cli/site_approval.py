@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     import msgspec
 
     from fedcausal.api.site_messages import Study
+    from fedcausal.privacy.prices import BudgetOptions
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.lifecycle.commands import Approve
     from fedcausal.site.lifecycle.state import Approval, SiteConfig
@@ -76,7 +77,7 @@ def approve_study(
     site_recovery.catch_up_ledger(directory, should_wait=history.config.approval is not None)
     # site.json may have a restriction that the coordinator never received, or may be new.
     may_be_undelivered = is_stated_restriction and bool(
-        history.config.approval or directory.read_local_checkpoint().digest
+        history.config.approval or directory.site.read_local_checkpoint().digest
     )
     if refresh_interval is None and planned_refreshes is not None:
         refresh_interval = choose_refresh_interval(planned_refreshes)
@@ -98,6 +99,10 @@ def approve_study(
             # A one-off export would take the whole noise floor.
             is_one_off=False if added_names else None,
         )
+        if directory.is_further_study:
+            options = _limit_study_options(
+                directory, options, min_record_count, (lifetime_rho, years, refresh_interval)
+            )
         if search_rho is not None and search_rho > options.lifetime_rho:
             raise InputError(
                 f"--search-rho {search_rho:g} exceeds --lifetime-rho {options.lifetime_rho:g}; lower "
@@ -136,6 +141,34 @@ def approve_study(
     _deliver_approval(directory, is_restriction)
 
 
+def _limit_study_options(
+    directory: "SiteDirectory",
+    options: "BudgetOptions",
+    min_record_count: int | None,
+    site_values: tuple[float | None, ...],
+) -> "BudgetOptions":
+    """Return a further study's options within the site's. `site_values` are the options that it shares."""
+    from fedcausal.privacy.study_charges import quote_study_price
+    from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE
+    from fedcausal.site.lifecycle.calendar_updates import build_forecast
+
+    remedy = f"run `fedcausal site approve {directory.site.path}` without --study"
+    if any(value is not None for value in site_values):
+        raise InputError(f"--lifetime-rho, --years and --refresh-interval are the whole site's; {remedy}")
+    if (table := build_forecast(directory.site).config.table) is None:
+        raise InputError(f"all studies share the budget of the default one, which has none yet; {remedy}")
+    if table.default_floor_share >= EPOCH_EXPORT_FLOOR_SHARE:
+        raise InputError("this site serves one-off exports, which leave no noise floor for a further study")
+    if (min_record_count or table.options.min_record_count) < table.options.min_record_count:
+        raise InputError(f"--min-record-count is below the site's, {table.options.min_record_count}")
+    quote_study_price(table, options.export_rho)
+    return _override_fields(
+        options,
+        lifetime_rho=table.options.lifetime_rho,
+        min_record_count=max(options.min_record_count, table.options.min_record_count),
+    )
+
+
 def _fetch_study(directory: "SiteDirectory") -> "Study | None":
     from fedcausal.site.lifecycle.snapshots import fetch_study
 
@@ -168,7 +201,7 @@ def _review_approval(
     if dictionary:
         site_output.print_dictionary_changes(forecast.config, dictionary)
     site_output.print_forecast_calendar(forecast)
-    site_populations.print_populations(forecast, directory.read_keys())
+    site_populations.print_populations(forecast, directory)
     site_output.warn_about_small_export(forecast)
     is_offered = forecast.config.list_offered_exports(directory.read_keys())
     price = forecast.quote_replacement() if forecast.has_released_export() else None
@@ -184,7 +217,7 @@ def _deliver_approval(directory: "SiteDirectory", is_restriction: bool) -> None:
 
     site_recovery.publish_history(directory)
     needs_recovery = site_recovery.warn_about_recovery(directory)
-    serve_command = f"`fedcausal site serve {directory.path}`"
+    serve_command = f"`fedcausal site serve {directory.site.path}`"
     if is_restriction:
         try:
             if retract_offer(directory, OPTIONAL_STEP_TIMEOUT, can_serve=not needs_recovery):

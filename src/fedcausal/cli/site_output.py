@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from fedcausal.cli.analyst_output import format_time, print_line, print_table, print_warning
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 if TYPE_CHECKING:
     from fedcausal.protocol.dictionary import Dictionary
@@ -124,13 +125,19 @@ def print_calendar(calendar: "Calendar") -> None:
     print_line(f"Lifetime budget: rho {calendar.lifetime_rho:g} (epsilon {calendar.lifetime_epsilon:.2f})")
     if not export_rho:
         return print_warning("the budget is spent, so no further export is released; raise --lifetime-rho")
-    for label, rho in {
+    study_rhos = {
+        "Spent or reserved in all studies": calendar.committed_rho,
+        "Left for populations and further studies": calendar.study_rho,
+        f"Each export of study {calendar.study_name}": export_rho,
+    }
+    default_rhos = {
         "Spent or reserved": calendar.committed_rho,
         f"Full exports: {len(dates)} at rho {export_rho:.4g}": len(dates) * export_rho,
         "Corrections within a period": calendar.correction_rho,
         f"Fitted effects, rho {calendar.yearly_fit_allowance.rho:.4g} a year": calendar.fit_rho,
         "Kept for populations and further studies": calendar.study_rho,
-    }.items():
+    }
+    for label, rho in (default_rhos if calendar.study_name == DEFAULT_STUDY else study_rhos).items():
         print_line(f"  {label:<44}{rho:.4f}")
     if dates:
         print_line("One full export is included from each of these dates:")

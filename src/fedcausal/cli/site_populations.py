@@ -8,9 +8,9 @@ from fedcausal.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from fedcausal.api.site_messages import Study
-    from fedcausal.privacy.keys import SiteKeys
     from fedcausal.site.lifecycle.calendar_updates import Forecast
     from fedcausal.site.lifecycle.state import PopulationApproval
+    from fedcausal.site.storage.directory import SiteDirectory
 
 
 def select_populations(
@@ -21,7 +21,7 @@ def select_populations(
     rho: float | None,
 ) -> tuple["PopulationApproval", ...]:
     """Return the populations of the forecast's approval, with `added_names` and without `excluded_names`."""
-    from fedcausal.privacy.population_charges import get_population_price
+    from fedcausal.privacy.study_charges import quote_study_price
     from fedcausal.protocol.population_definition import check_population
     from fedcausal.site.lifecycle.state import PopulationApproval
 
@@ -42,7 +42,7 @@ def select_populations(
             raise InputError(f"population {name!r} needs the variable {variable!r}, which is not approved")
         # Another price would give the same records new noise.
         if rho is not None or name not in approved or approved[name].population != defined[name]:
-            approved[name] = PopulationApproval(defined[name], get_population_price(config.table, rho))
+            approved[name] = PopulationApproval(defined[name], quote_study_price(config.table, rho))
     for name in excluded_names:
         if approved.pop(name, None) is None and name not in {
             item.name for item in (study.populations if study else ())
@@ -51,13 +51,15 @@ def select_populations(
     return tuple(approved[name] for name in sorted(approved))
 
 
-def print_populations(forecast: "Forecast", keys: "SiteKeys") -> None:
+def print_populations(forecast: "Forecast", directory: "SiteDirectory") -> None:
     """Print each approved population, and warn if a search in it could not use the export in service."""
     from fedcausal.site.lifecycle.populations import select_population
-    from fedcausal.site.publication.authorization import Authority, find_population_refusal
+    from fedcausal.site.publication.authorization import build_authority, find_population_refusal
 
-    config = forecast.config
-    authority = Authority(config, config.list_offered_exports(keys))
+    config, keys = forecast.config, directory.read_keys()
+    authority = build_authority(
+        config, keys, directory.site.read_config() if directory.is_further_study else None
+    )
     for item in config.approval.populations if config.approval else ():
         print_line(f"Population {item.population.format_title()}")
         print_line(f"  Its first search on each export costs rho {item.price.rho:.4g}.")

@@ -53,6 +53,8 @@ def recover_site(
         return ExportLocation(path, mapping or next(filter(Path.exists, [get_mapping_path(path)]), None))
 
     directory = SiteDirectory(site_directory)
+    if directory.is_further_study and (invitation or secret or checkpoint):
+        raise InputError("--invitation, --secret and --checkpoint recover the whole site; omit --study")
     if invitation or secret or checkpoint or not directory.config_path.exists():
         credential_path = invitation or directory.credential_path
         has_secret = secret or directory.secret_path.exists() or directory.detached_secret_path.exists()
@@ -66,7 +68,9 @@ def recover_site(
             read_secret(secret) if secret else None,
             checkpoint,
         )
-    review = review_spending(directory, COORDINATOR_TIMEOUT)
+    review = review_spending(directory.site, COORDINATOR_TIMEOUT)
+    if directory.is_further_study:
+        catch_up_history(directory)
     if directory.read_config().newest_snapshot is None and not directory.read_config().has_conflict:
         raise InputError(
             "neither a checkpoint nor the coordinator has a snapshot of this site under this secret. If "
@@ -134,7 +138,7 @@ def confirm_spending(
     from fedcausal.site.lifecycle import spending_confirmation
     from fedcausal.site.storage.directory import SiteDirectory
 
-    directory = SiteDirectory(site_directory)
+    directory = SiteDirectory(site_directory).site
     review = spending_confirmation.review_spending(directory, COORDINATOR_TIMEOUT)
     if not (review.causes or missing_rho):
         return print_line(

@@ -24,31 +24,59 @@ _COMPUTE_SLOT_COUNTS = {"official": 2, "exploratory": 4}
 
 
 class Leader:
-    def __init__(self, services: Services, term: int, quota: StorageQuota, cluster_id: str) -> None:
+    def __init__(
+        self,
+        services: Services,
+        term: int,
+        quota: StorageQuota,
+        cluster_id: str,
+        default_leader: "Leader | None" = None,
+    ) -> None:
+        """A further study shares the compute slots of `default_leader`, which has the cluster's duties."""
+        self._quota, self._cluster_id = quota, cluster_id
+        self._study_leaders: dict[str, Leader] = {}
         self.writer = Writer(services.store, term)
         self.upgrade = ClusterUpgrade(self.writer)
         self.site_service = SiteService(self.writer, services.ledgers, services.answer_index, quota)
         self._services = services
         self._planner = Planner(services, self.writer, self.site_service)
-        self._compute_slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
+        slots = {kind: asyncio.Semaphore(count) for kind, count in _COMPUTE_SLOT_COUNTS.items()}
+        self._compute_slots: dict[str, asyncio.Semaphore] = (
+            default_leader._compute_slots if default_leader else slots
+        )
         self._runs: dict[str, asyncio.Task[None]] = {}
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         self.notifier = Notifier(self.writer, cluster_id)
-        duties = (
+        cluster_duties = (
             maintenance.seal_segments,
+            self.upgrade.upgrade_format,
+            self.notifier.queue_notifications,
+            self.notifier.deliver_notifications,
+        )
+        duties = (
+            *(() if default_leader else cluster_duties),
             maintenance.record_presence,
             maintenance.submit_due_searches,
             maintenance.compact_state,
-            self.upgrade.upgrade_format,
             self.site_service.discard_idle_uploads,
-            self.notifier.queue_notifications,
-            self.notifier.deliver_notifications,
             self._supervise_searches,
             FitSupervisor(services, self.writer, self.site_service).supervise_fits,
         )
         self._tasks = [asyncio.create_task(repeat_duty(duty)) for duty in duties]
 
+    def select_study(self, services: Services) -> "Leader":
+        """Return the leader of the study of `services`, and start it if this term has none yet."""
+        if (name := services.store.study_name) == self.writer.store.study_name:
+            return self
+        if name not in self._study_leaders:
+            self._study_leaders[name] = Leader(
+                services, self.writer.term, self._quota, self._cluster_id, self
+            )
+        return self._study_leaders[name]
+
     def stop(self) -> None:
+        for leader in self._study_leaders.values():
+            leader.stop()
         self.site_service.stop()
         for task in (*self._tasks, *self._runs.values()):
             task.cancel()

@@ -17,6 +17,7 @@ from fedcausal.coordinator.state.records import ScheduleState
 from fedcausal.coordinator.state.schedules import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.storage import packing
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 logger = logging.getLogger(__name__)
 
@@ -102,7 +103,8 @@ class Maintenance:
     async def compact_state(self) -> None:
         with log_failure("complete_signatures"):
             await complete_signatures(self._writer, self._checked_offers)
-        for name in list(self._store.state.sites):
+        # The studies of a site share its ledger.
+        for name in list(self._store.state.sites) if self._store.study_name == DEFAULT_STUDY else ():
             with log_failure("merge_segments", site=name):
                 await self._services.ledgers.merge_segments(self._writer, name)
         now = time.monotonic()

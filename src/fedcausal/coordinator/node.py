@@ -1,6 +1,7 @@
 """One coordinator replica, apart from its HTTP server."""
 
 import asyncio
+import copy
 import logging
 import shutil
 import ssl
@@ -93,11 +94,25 @@ class Node:
         )
         self.leadership_changes = ChangeSignal()
         self._leader: Leader | None = None
+        # The result of `select_study` reads the leadership from here.
+        self._default_node = self
+        self._study_nodes: dict[str, Node] = {}
         self._reported_write_number = 0
 
     @property
     def is_leading(self) -> bool:
-        return self._leader is not None
+        return self._default_node._leader is not None
+
+    def select_study(self, name: str) -> "Node":
+        """Return this replica with the store, the services and the leader of an existing study."""
+        if name == self.store.study_name:
+            return self
+        if name not in self._study_nodes:
+            node = self._study_nodes[name] = copy.copy(self)
+            node.services = self.services.select_study(name)
+            node.store = node.services.store
+            node._first_graph_write = asyncio.create_task(node._wait_for_first_graph())
+        return self._study_nodes[name]
 
     async def start(self) -> None:
         self.store.log.add_leadership_listener(self._handle_leadership)
@@ -107,7 +122,8 @@ class Node:
 
     async def stop(self) -> None:
         self._handle_leadership(Leadership(leader_id=None, term=None))
-        self._first_graph_write.cancel()
+        for node in (self, *self._study_nodes.values()):
+            node._first_graph_write.cancel()
         self.services.stop()
         await self.peer_client.aclose()
         await self.store.log.stop()
@@ -180,11 +196,11 @@ class Node:
             await self.leadership_changes.wait_until(is_settled, _TAKEOVER_TIMEOUT)
 
     def get_leader(self) -> Leader:
-        if self._leader is None:
+        if (leader := self._default_node._leader) is None:
             leader_id = self.store.log.get_leadership().leader_id
             detail = f"the leader is {leader_id!r}" if leader_id else "no leader is known"
             raise NotLeaderError(f"replica {self.settings.replica_id!r} does not lead; {detail}", leader_id)
-        return self._leader
+        return leader.select_study(self.services)
 
     def _handle_leadership(self, leadership: Leadership) -> None:
         if self._leader and self._leader.writer.term != leadership.term:
@@ -195,4 +211,6 @@ class Node:
             logger.info("leadership started", extra={"term": leadership.term})
             self.write_pacer.record_takeover()
             self._leader = Leader(self.services, leadership.term, self.site_quota, self.settings.cluster_id)
+            for name in self.store.state.studies:
+                self.select_study(name).get_leader()
         self.leadership_changes.notify()

@@ -1,10 +1,12 @@
 """Signs the response headers that make sites and clients witnesses of the log."""
 
+from collections.abc import Container
 from functools import lru_cache, partial
 
 from fedcausal.coordinator.state.log_history import build_position, contains_position, count_entries
 from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.log_position import LogPosition, SearchReceipt
+from fedcausal.protocol.study_names import DEFAULT_STUDY, split_search_id
 from fedcausal.transport.credentials import KeyPair
 from fedcausal.transport.statements import sign_statement
 from fedcausal.transport.witness import POSITION_HEADER, SEARCHES_HEADER
@@ -15,8 +17,10 @@ class PositionSigner:
         # Most witnesses receive the same statements, so each is signed once.
         self._sign_statement = lru_cache(maxsize=16)(partial(sign_statement, replica))
 
-    def build_headers(self, state: State, presented: LogPosition | None) -> dict[str, str]:
-        """Return what a witness lacks that holds `presented`.
+    def build_headers(
+        self, state: State, presented: LogPosition | None, study_names: Container[str] = (DEFAULT_STUDY,)
+    ) -> dict[str, str]:
+        """Return what a witness lacks that holds `presented`, and that belongs to `study_names`.
 
         A witness receives only positions that extend its own, so it never overwrites the proof of a loss.
         """
@@ -28,6 +32,9 @@ class PositionSigner:
             return {}
         headers = {POSITION_HEADER: self._sign_statement(build_position(state))}
         known_index = presented.index if presented else 0
-        if events := tuple(event for event in history.recent_events if event.index > known_index):
+        new_events = (event for event in history.recent_events if event.index > known_index)
+        if events := tuple(
+            event for event in new_events if split_search_id(event.search_id)[0] in study_names
+        ):
             headers[SEARCHES_HEADER] = self._sign_statement(SearchReceipt(events))
         return headers

@@ -1,6 +1,7 @@
 """The parts of a replica that outlive a term of leadership."""
 
 import asyncio
+import copy
 import time
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import nullcontext, suppress
@@ -84,6 +85,13 @@ class Services:
         self._test_results: AsyncCache[str, bytes] = AsyncCache(
             capacity=16 << 20, get_size=lambda result: len(result) + 256
         )
+
+    def select_study(self, name: str) -> "Services":
+        """Return the services of a further study. They share the workers, the ledgers and the caches."""
+        services = copy.copy(self)
+        services.store, services._standby = self.store.select_study(name), None
+        services.answer_index = AnswerIndex(services.store)
+        return services
 
     def stop(self) -> None:
         for pool in self._pools:

@@ -83,7 +83,7 @@ def build_graph(
 
 
 def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
-    notes = []
+    notes = [f"The graph belongs to study {name}." for name in [roster.dictionary.study_name] if name]
     if population := roster.dictionary.population:
         notes.append(
             f"The graph covers only population {population.format_title()}. The selection can join two "

@@ -10,20 +10,23 @@ from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 SECRET_BYTE_COUNT = 32
 
 
 class SiteKeys:
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes, study_name: str = DEFAULT_STUDY) -> None:
         if len(secret) != SECRET_BYTE_COUNT:
             raise InputError(f"a site secret has {SECRET_BYTE_COUNT} bytes, not {len(secret)}")
         self._secret = secret
         self.signing_key = self._derive_key("signing")
         # For the hashes of patient identifiers, which never leave the site.
         self.identifier_key = self._derive_key("identifier")
-        # Encrypts the copies of the site's history that leave its directory.
-        self.history_key = self._derive_key("history") + self._derive_key("history", 1)
+        # Encrypts the copies of the site's history that leave its directory. Each study has its own key, so
+        # that the coordinator cannot pass off one study's approval as another's.
+        purpose = "history" if study_name == DEFAULT_STUDY else f"history of {study_name}"
+        self.history_key = self._derive_key(purpose) + self._derive_key(purpose, 1)
         # Equal exactly for those secrets and releases that give a cohort the same id and the same answers.
         self.answer_scope = self._derive_key("scope", ANSWER_CODE_VERSION)[:8].hex()
 

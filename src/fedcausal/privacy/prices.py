@@ -4,16 +4,18 @@ import math
 from collections.abc import Mapping
 
 import msgspec
+from msgspec.structs import replace
 
-from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Account
+from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, MAX_STRATA_PER_COUNT, Account
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, EPOCH_FIT_FLOOR_SHARE, EPOCHS_PER_YEAR, Price
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 ACCOUNT_SHARES: Mapping[Account, float] = {"graph": 0.75, "fits": 0.1, "studies": 0.15}
 # The part of the lifetime budget for one export in each period. The rest of "graph" is for corrections.
 _REFRESH_SHARE = 0.625
 # Leaves part of the epoch's floor for a correction.
-MAX_EXPORT_FLOOR_SHARE = 0.625
+_MAX_EXPORT_FLOOR_SHARE = 0.625
 # In epochs. The default is the shortest at which the record count times the export's rho reaches the minimum.
 REFRESH_INTERVALS = (1, 2, 4)
 _MIN_RECORD_RHO_PRODUCT = 25_000
@@ -22,6 +24,8 @@ MIN_RECORD_COUNT = 10
 # A budget is positive. This one covers no answer.
 MIN_LIFETIME_RHO = 1e-12
 MIN_EXPORT_RHO = 1e-6
+# The account "studies" pays for this many populations, or exports of further studies, at the default price.
+_STUDY_EXPORT_COUNT = 5
 
 
 class BudgetOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -65,6 +69,16 @@ class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limits: dict[Account, float]
     # The epoch after the `year_count` years. A high `export_rho` can end the periods before it.
     horizon_epoch: int
+    # The table of a further study has the `limits` of the default study's.
+    study_name: str = DEFAULT_STUDY
+    # Only in that table: the `default_floor_share`.
+    reserved_floor_share: float = 0.0
+
+    @property
+    def default_floor_share(self) -> float:
+        """What each epoch keeps for an export of the default study."""
+        is_default = self.study_name == DEFAULT_STUDY
+        return self.get_export_price(self.export_rho).floor_share if is_default else self.reserved_floor_share
 
     @property
     def end_epoch(self) -> int:
@@ -81,8 +95,37 @@ class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.first_epoch + period * self.refresh_interval
 
     def get_export_price(self, rho: float) -> Price:
-        floor_share = min(FLOOR_SHARE_PER_RHO * rho, MAX_EXPORT_FLOOR_SHARE)
+        if self.study_name != DEFAULT_STUDY:
+            return self.get_study_price(rho)
+        floor_share = min(FLOOR_SHARE_PER_RHO * rho, _MAX_EXPORT_FLOOR_SHARE)
         return Price(rho, EPOCH_EXPORT_FLOOR_SHARE if self.options.is_one_off else floor_share)
+
+    def get_study_price(self, rho: float | None = None) -> Price:
+        """Return the price of a population, or of a further study's export.
+
+        Disjoint strata pay one rho and two floor shares, so a rho buys half the floor share of an export's.
+        Two such shares fit beside any export of a calendar.
+        """
+        rho = self.limits["studies"] / _STUDY_EXPORT_COUNT if rho is None else rho
+        floor_share = min(FLOOR_SHARE_PER_RHO * rho, EPOCH_EXPORT_FLOOR_SHARE - _MAX_EXPORT_FLOOR_SHARE)
+        return Price(rho, floor_share / MAX_STRATA_PER_COUNT)
+
+
+def build_study_table(
+    site_table: PriceTable, study_name: str, options: BudgetOptions, export_rho: float | None, epoch: int
+) -> PriceTable:
+    """Return the calendar of a further study: one export in each year, while the budget lasts."""
+    first_epoch, rho = epoch - epoch % EPOCHS_PER_YEAR, site_table.get_study_price(export_rho).rho
+    return replace(
+        site_table,
+        options=options,
+        first_epoch=first_epoch,
+        refresh_interval=EPOCHS_PER_YEAR,
+        period_count=max(math.ceil((site_table.horizon_epoch - first_epoch) / EPOCHS_PER_YEAR), 1),
+        export_rho=rho if rho >= MIN_EXPORT_RHO else 0.0,
+        study_name=study_name,
+        reserved_floor_share=site_table.default_floor_share,
+    )
 
 
 def choose_refresh_interval(refresh_count: int) -> int:

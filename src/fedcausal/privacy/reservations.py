@@ -10,12 +10,12 @@ import msgspec
 from fedcausal.api.site_messages import ChargePurpose
 from fedcausal.api.site_messages import Reservation as Reservation
 from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 # "graph" pays for the main study's exports and their corrections, and "studies" for populations and further
 # studies. No account can use another's budget.
 Account = Literal["graph", "fits", "studies"]
 
-MAIN_STUDY = "default"
 # A lifetime rho of 1 buys five floors, so an average over all epochs keeps min_record_count / sqrt(5).
 FLOOR_SHARE_PER_RHO = 5.0
 # Raising a count and keeping every total moves records within at most this many disjoint populations.
@@ -34,6 +34,10 @@ class Charge(msgspec.Struct, frozen=True):
     price: Price
     # None for "size" and "legacy".
     reservation: Reservation | None = None
+
+
+def get_account(reservation: Reservation) -> Account:
+    return "graph" if reservation.study == DEFAULT_STUDY and not reservation.selection else "studies"
 
 
 def compose_charges(charges: Iterable[Charge]) -> Price:
@@ -91,10 +95,12 @@ def list_commitments(charges: Sequence[Charge], active: Iterable[Reservation]) -
 def sum_committed_rhos(charges: Sequence[Charge], active: Iterable[Reservation]) -> dict[Account, float]:
     """Fits count as at least the rho that buys their floor share, so a new table cannot sell that again."""
     commitments = list_commitments(charges, active).items()
-    main_rhos = [price.rho for reservation, price in commitments if not reservation.selection]
+    main_rhos = [price.rho for reservation, price in commitments if get_account(reservation) == "graph"]
     fits = compose_charges(item for item in charges if item.purpose == "fit")
     return {
         "graph": math.fsum(main_rhos) + compose_charges(item for item in charges if not item.reservation).rho,
         "fits": max(fits.rho, fits.floor_share / FLOOR_SHARE_PER_RHO),
-        "studies": compose_commitments({item: price for item, price in commitments if item.selection}).rho,
+        "studies": compose_commitments(
+            {item: price for item, price in commitments if get_account(item) == "studies"}
+        ).rho,
     }

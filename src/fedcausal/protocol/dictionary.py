@@ -105,6 +105,8 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
     cut_points: tuple[CutPoints, ...] = ()
     # If set, every answer covers only its records.
     population: Population | None = None
+    # Empty in the default study. Equal exports of two studies get different cohorts, for their own plans.
+    study_name: str = ""
 
     def __post_init__(self) -> None:
         names = [variable.name for variable in self.variables]
@@ -170,6 +172,7 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             counts=(name for name in self.counts if name in kept and self.get_follow_up(name)),
             dates=kept.intersection(self.dates),
             population=self.population,
+            study_name=self.study_name,
         )
 
     def select_variables(self, names: Iterable[str]) -> "Dictionary":
@@ -316,6 +319,7 @@ def build_dictionary(
     annotations: Iterable[Annotation] = (),
     cut_points: Iterable[CutPoints] = (),
     population: Population | None = None,
+    study_name: str = "",
 ) -> Dictionary:
     return Dictionary(
         tuple(sorted(variables, key=lambda variable: variable.name)),
@@ -328,4 +332,5 @@ def build_dictionary(
         tuple(sorted(annotations, key=lambda annotation: annotation.name)),
         cut_points=tuple(sorted(cut_points, key=lambda item: item.name)),
         population=population,
+        study_name=study_name,
     )

@@ -13,6 +13,7 @@ from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, sum_committed_rhos
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start, get_last_count_date
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.site.lifecycle.additions import get_group_threshold
 from fedcausal.site.lifecycle.quotes import is_refresh_included
 from fedcausal.site.lifecycle.state import Export
@@ -41,6 +42,8 @@ class Calendar(msgspec.Struct, frozen=True):
     # The least standard deviations of a small count: in one epoch, and in an average of all epochs.
     count_noise: float
     averaged_count_noise: float
+    # The exports of a further study are paid from `study_rho`.
+    study_name: str = DEFAULT_STUDY
 
 
 @dataclass(frozen=True)
@@ -62,6 +65,8 @@ def build_calendar(
     first_period = table.get_period(epoch) + (not is_refresh_included(table, charges, epoch))
     periods = range(max(first_period, 0), table.period_count if table.export_rho else 0)
     rhos = {account: max(limit - committed[account], 0.0) for account, limit in table.limits.items()}
+    if table.study_name != DEFAULT_STUDY and periods:
+        periods = periods[: math.floor(rhos["studies"] / table.export_rho + 1e-6)]
     price, correlation_noise = table.get_export_price(table.export_rho), None
     if price.rho and record_count:
         moment_rho = get_round_price(price, "moments", options.min_record_count).rho
@@ -84,6 +89,7 @@ def build_calendar(
         count_noise=options.min_record_count,
         averaged_count_noise=options.min_record_count
         / math.sqrt(max(FLOOR_SHARE_PER_RHO * options.lifetime_rho, 1)),
+        study_name=table.study_name,
     )
 
 

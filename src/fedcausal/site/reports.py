@@ -112,7 +112,7 @@ def _read_all_entries(
 
 def build_ledger_report(site_directory: Path) -> LedgerReport:
     """Verify the ledger and summarize it."""
-    directory = SiteDirectory(site_directory)
+    directory = SiteDirectory(site_directory).site
     config = directory.read_config()
     chain = LedgerChain(config.site_name, directory.read_keys().signing_key)
     summaries, warnings = [], list[str]()

@@ -18,6 +18,8 @@ from fedcausal.site.lifecycle.state import SiteConfig
 from fedcausal.site.reports import build_ledger_report
 from fedcausal.site.storage.directory import LockedError, SiteDirectory
 
+_SITE_COMMANDS = ("enrol", "serve", "confirm-spending")
+
 
 class Step(msgspec.Struct, frozen=True):
     # A stable name for scripts.
@@ -54,6 +56,8 @@ def build_site_report(directory: SiteDirectory, timeout: float) -> SiteReport:
         steps.append(Step("coordinator_unavailable", cause))
     except LedgerError as error:
         steps.append(Step("spending_unconfirmed", str(error), _format_command(directory, "confirm-spending")))
+    if directory.is_further_study:
+        config = config.limit_to_site(directory.site.read_config())
     if step := _find_blocking_step(directory, config, study.dictionary if study else None):
         steps.append(step)
     else:
@@ -153,4 +157,6 @@ def _is_serving(directory: SiteDirectory) -> bool:
 
 
 def _format_command(directory: SiteDirectory, name: str, arguments: str = "") -> str:
-    return f"fedcausal site {name} {shlex.quote(str(directory.path))} {arguments}".strip()
+    if directory.is_further_study and name not in _SITE_COMMANDS and "--lifetime-rho" not in arguments:
+        arguments += f" --study {directory.study_name}"
+    return f"fedcausal site {name} {shlex.quote(str(directory.site.path))} {arguments.strip()}".strip()

@@ -22,6 +22,7 @@ from fedcausal.protocol.errors import (
 from fedcausal.protocol.files import read_input, write_atomically
 from fedcausal.protocol.log_position import REPORT_PATH, WitnessReportOutcome
 from fedcausal.protocol.roles import Role
+from fedcausal.protocol.study_names import STUDY_HEADER, get_selected_study
 from fedcausal.transport.channels import ChannelPool, describe_proxy_variables
 from fedcausal.transport.credentials import create_client_context
 from fedcausal.transport.witness import (
@@ -116,8 +117,10 @@ class Connection:
         retry_timeout: float = 30.0,
         max_response_size: float = math.inf,
         witness: Witness | None = None,
+        study_name: str | None = None,
     ) -> None:
         """Without `witness`, the log position is kept only for the life of this connection."""
+        self.study_name = get_selected_study() if study_name is None else study_name
         self.credential = credential
         self.witness = witness or Witness()
         self._max_response_size = max_response_size
@@ -243,6 +246,8 @@ class Connection:
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         headers = {"Content-Type": request.content_type}
+        if self.study_name:
+            headers[STUDY_HEADER] = self.study_name
         if request.position:
             headers[POSITION_HEADER] = request.position
         if request.method != "GET" and self.credential.role != "site":

@@ -10,8 +10,8 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
-from fedcausal.privacy.population_charges import get_population_price
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, compose_charges
+from fedcausal.privacy.study_charges import quote_study_price
 from fedcausal.protocol.epochs import QUERY_ROUNDS, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.population import Condition, Population
@@ -26,7 +26,7 @@ def define_interval(lower, upper, variable="a"):
 
 
 def approve_populations(site, *populations, rho=None):
-    price = get_population_price(site.config.table, rho)
+    price = quote_study_price(site.config.table, rho)
     approved = tuple(PopulationApproval(item, price) for item in populations)
     site.apply_command(commands.Approve(replace(site.config.approval, populations=approved)))
 
@@ -64,7 +64,10 @@ def test_strata_of_different_exports_add_up_until_their_budget_ends(site):
         release_population(site, population)
         site.advance_date(site.today + timedelta(92))
         site.refresh_export(revision)
-    assert "the rho of all populations would reach 0.18" in site.send_offer().populations[5].exceeded_limit
+    assert (
+        "the rho of all populations and further studies would reach 0.18"
+        in site.send_offer().populations[5].exceeded_limit
+    )
     with pytest.raises(RefusalError, match="over_budget"):
         release_population(site, strata[5])
     assert site.config.export.reservation.price.rho == pytest.approx(0.03125, rel=1e-4)

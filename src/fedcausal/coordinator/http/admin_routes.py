@@ -3,6 +3,7 @@
 import asyncio
 import logging
 
+from msgspec.structs import replace
 from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
@@ -22,12 +23,13 @@ from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, split_search_id
 from fedcausal.transport.credentials import verify_authority_signature
 
 logger = logging.getLogger(__name__)
 router = Router()
 
-_MAX_DICTIONARY_BYTES = 16 << 20
+MAX_DICTIONARY_BYTES = 16 << 20
 _BINARY_TYPE = "application/octet-stream"
 
 
@@ -75,6 +77,11 @@ def _describe_identity(state: State, name: str) -> api.IdentityStatus:
     return api.IdentityStatus(
         name, identity.role, state.is_revoked(name), identity.is_suspended, identity.expires_at
     )
+
+
+def encode_dictionary(dictionary: Dictionary, study_name: str) -> bytes:
+    _check_dictionary(dictionary)
+    return encode_canonical(replace(dictionary, study_name="" if study_name == DEFAULT_STUDY else study_name))
 
 
 def _check_dictionary(dictionary: Dictionary) -> None:
@@ -138,7 +145,9 @@ async def get_health(context: Context) -> api.Health:
 
 @router.serve(api.GET_CLUSTER, Consistency.WITNESSED, is_routine=True)
 async def get_cluster(context: Context) -> api.ClusterStatus:
-    return describe_cluster(context.node)
+    status, names = describe_cluster(context.node), context.list_studies()
+    search_ids = (key for key in status.unsealed_searches if split_search_id(key)[0] in names)
+    return replace(status, unsealed_searches=tuple(search_ids))
 
 
 @router.serve(api.GET_LINK_PROBE, Consistency.LOCAL, is_routine=True)
@@ -164,7 +173,10 @@ async def invite_identity(context: Context, request: api.InviteRequest) -> None:
         _require_format_9(context.state)
     name = context.path["name"]
     context.audit.detail = f"role={request.role} lifetime={request.lifetime:.0f}"
-    await context.commit(commands.InviteIdentity(name, request.role, request.token_hash, request.lifetime))
+    context.audit.record_study(study_name := context.headers.get(STUDY_HEADER) or DEFAULT_STUDY)
+    await context.commit(
+        commands.InviteIdentity(name, request.role, request.token_hash, request.lifetime, study_name)
+    )
     _log_action(context, "identity invited")
 
 
@@ -196,9 +208,9 @@ async def confirm_consent(context: Context) -> None:
     _log_action(context, "consent confirmed")
 
 
-@router.serve(api.SET_DICTIONARY, Consistency.LEADER, _MAX_DICTIONARY_BYTES)
+@router.serve(api.SET_DICTIONARY, Consistency.LEADER, MAX_DICTIONARY_BYTES)
 async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
-    _check_dictionary(dictionary)
+    content = encode_dictionary(dictionary, context.study_name)
     _require_write_order(context.state)
     if (
         dictionary.tiers or dictionary.annotations or dictionary.cut_points
@@ -214,7 +226,6 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
             for fallback in list_restorable_settings(context.state):
                 restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
                 await asyncio.to_thread(_check_schedules, restored, current, dictionary)
-        content = encode_canonical(dictionary)
         context.audit.detail = f"digest={compute_digest(content)}"
         await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")

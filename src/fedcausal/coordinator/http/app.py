@@ -23,6 +23,7 @@ from fedcausal.coordinator.http import (
     search_routes,
     session_routes,
     site_routes,
+    study_routes,
     web_app,
     webhook_routes,
 )
@@ -41,6 +42,7 @@ from fedcausal.coordinator.http.routing import (
 )
 from fedcausal.coordinator.node import Node
 from fedcausal.protocol.errors import UnavailableError
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 
 def create_app(node: Node) -> Starlette:
@@ -48,6 +50,7 @@ def create_app(node: Node) -> Starlette:
 
     @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL, is_routine=True)
     async def get_metrics(context: Context) -> Response:
+        context.select_study(DEFAULT_STUDY)
         await metrics.update_site_conditions()
         return Response(generate_latest(metrics.registry), media_type=CONTENT_TYPE_LATEST)
 
@@ -57,6 +60,7 @@ def create_app(node: Node) -> Starlette:
         graph_routes.router,
         fit_routes.router,
         population_routes.router,
+        study_routes.router,
         admin_routes.router,
         audit_routes.router,
         session_routes.router,

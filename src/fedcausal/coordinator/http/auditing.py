@@ -9,6 +9,7 @@ from starlette.requests import Request
 
 from fedcausal.api.audit import AuditEntry
 from fedcausal.coordinator.node import Node
+from fedcausal.protocol.study_names import DEFAULT_STUDY, is_study_name
 
 # On a request that a replica forwards: its request id and its client's address, separated by a space.
 _ORIGIN_HEADER = "Fedcausal-Origin"
@@ -34,12 +35,17 @@ class RequestAudit:
     token_hash: str = ""
     identity: str = ""
     detail: str = ""
+    # Empty for the default study and the cluster.
+    study_name: str = ""
     # What "latest" in the request named.
     latest_search_id: str = ""
 
     def record_content(self, content: bytes) -> None:
         """Keep the start of a query string or body that holds no secret."""
         self.detail = content[:MAX_DETAIL_LENGTH].decode(errors="replace")
+
+    def record_study(self, name: str) -> None:
+        self.study_name = name if is_study_name(name) and name != DEFAULT_STUDY else ""
 
     def build_entry(self, status: int = 0) -> AuditEntry:
         detail = (
@@ -50,7 +56,9 @@ class RequestAudit:
             self.identity,
             self.address,
             self.method,
-            _TOKEN.sub("[token]", self.path[:_MAX_PATH_LENGTH]),
+            _TOKEN.sub(
+                "[token]", self.path[:_MAX_PATH_LENGTH] + (self.study_name and f" (study {self.study_name})")
+            ),
             _TOKEN.sub("[token]", detail[:MAX_DETAIL_LENGTH]) if status < 400 else "",
             status,
             self.request_id,

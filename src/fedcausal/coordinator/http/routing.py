@@ -31,6 +31,7 @@ from fedcausal.coordinator.http.bodies import (
     receive_chunk,
     stream_body,
 )
+from fedcausal.coordinator.http.study_access import authorize_study, is_study_endpoint, list_permitted_studies
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.administration import RecordRefusal
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
@@ -47,6 +48,7 @@ from fedcausal.protocol.errors import (
 )
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition
 from fedcausal.protocol.roles import Role, includes_role
+from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, qualify_search_id
 from fedcausal.transport.connection import (
     IDEMPOTENCY_HEADER,
     LEADER_HEADER,
@@ -120,6 +122,8 @@ class Context:
     write_request: WriteRequest | None = None
     # The endpoint's.
     required_role: Role | None = None
+    # That of `node` and `state`. Empty if the request is about the cluster.
+    study_name: str = ""
 
     @property
     def state(self) -> State:
@@ -138,9 +142,23 @@ class Context:
         """The token may have been revoked, or have expired, since the request's headers arrived."""
         if self.required_role:
             authorize_caller(self.state, self.token_hash, self.required_role)
+        if self.study_name:
+            authorize_study(self.node.store.cluster_state, self.token_hash, self.study_name)
+
+    def list_studies(self) -> tuple[str, ...]:
+        """Return those that the caller may read."""
+        return list_permitted_studies(self.node.store.cluster_state, self.token_hash)
+
+    def select_study(self, requested_name: str) -> None:
+        """From here on, the handler reaches no other study's state."""
+        self.study_name = authorize_study(self.state, self.token_hash, requested_name)
+        self.node = self.node.select_study(self.study_name)
+        self.audit.record_study(self.study_name)
+        self.check_search_id(self.path.get("search_id", ""))
 
     def check_search_id(self, search_id: str) -> None:
-        if self.caller in self.state.log.ambiguous_search_ids.get(search_id, ()):
+        qualified_id = qualify_search_id(self.node.store.study_name, search_id)
+        if self.caller in self.state.log.ambiguous_search_ids.get(qualified_id, ()):
             raise InputError(
                 f"search id {search_id!r} is ambiguous: {self.caller!r} has seen a search with this id that "
                 "a restore or rollback lost, and the id was used again; submit a search under a new id"
@@ -244,6 +262,8 @@ def _record_content(endpoint: Endpoint[Any, Any], audit: RequestAudit, content: 
 async def _build_response(
     node: Node, operation: Operation, request: Request, audit: RequestAudit
 ) -> Response:
+    if is_study_endpoint(operation.endpoint):
+        audit.record_study(request.headers.get(STUDY_HEADER, ""))
     try:
         if _should_forward(node, operation, request):
             return await _forward_request(node, operation, request, audit)
@@ -254,13 +274,17 @@ async def _build_response(
         context = await _build_context(
             node, operation.endpoint.role, operation.consistency, request, audit, position
         )
+        if is_study_endpoint(operation.endpoint):
+            context.select_study(request.headers.get(STUDY_HEADER, ""))
         response = _encode_result(operation.endpoint, await _schedule_handler(operation, context, request))
     except FedcausalError as error:
         return _build_error_response(node, error)
     if operation.consistency is Consistency.PREFER_QUORUM and not context.has_quorum:
         response.headers[STALE_HEADER] = "true"
     if statement and context.caller:
-        response.headers.update(node.position_signer.build_headers(node.store.state, position))
+        response.headers.update(
+            node.position_signer.build_headers(node.store.state, position, context.list_studies())
+        )
     return response
 
 
@@ -326,8 +350,8 @@ def _is_client_write(operation: Operation) -> bool:
 
 
 def _build_write_request(context: Context, request: Request, arguments: list[Any]) -> WriteRequest:
-    path = request.scope["path"]
-    digest = compute_digest(encode_canonical([request.method, path, arguments]))[:32]
+    path, study_names = request.scope["path"], {context.node.store.study_name} - {DEFAULT_STUDY}
+    digest = compute_digest(encode_canonical([request.method, path, arguments, *study_names]))[:32]
     key = request.headers.get(IDEMPOTENCY_HEADER, "")
     scoped_key = key and compute_digest(encode_canonical([context.caller, digest, key]))[:32]
     return WriteRequest(path, digest, _get_preceding_write_number(request), scoped_key)
@@ -398,7 +422,7 @@ async def _forward_request(
     headers = httpx.Headers(
         {
             name: request.headers.get(name, "")
-            for name in ("Authorization", IDEMPOTENCY_HEADER, POSITION_HEADER)
+            for name in ("Authorization", IDEMPOTENCY_HEADER, POSITION_HEADER, STUDY_HEADER)
         }
         | audit.build_forwarding_headers(node)
         | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
@@ -484,7 +508,6 @@ async def _build_context(
         is_current and not state.log.rollback,
         required_role=role,
     )
-    context.check_search_id(path.get("search_id", ""))
     return context
 
 

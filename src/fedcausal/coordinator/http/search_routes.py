@@ -25,6 +25,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.study_names import qualify_search_id
 
 logger = logging.getLogger(__name__)
 router = Router()
@@ -34,7 +35,8 @@ _UNDECIDED = msgspec.Raw(b"null")
 
 
 def _describe_search(state: State, search: SearchRecord) -> api.SearchStatus:
-    is_sealed = search.publication is not None and search.status.search_id not in state.unsealed_searches
+    qualified_id = qualify_search_id(state.study_name, search.status.search_id)
+    is_sealed = search.publication is not None and qualified_id not in state.unsealed_searches
     return replace(
         search.status,
         is_sealed=is_sealed,
@@ -231,7 +233,15 @@ async def list_sites(context: Context) -> list[api.SiteStatus]:
 
 @router.serve(api.GET_SITE_LEDGER, Consistency.QUORUM)
 async def get_site_ledger(context: Context, request: api.LedgerRequest) -> LedgerPage:
-    return await context.node.services.ledgers.read_page(context.path["name"], request.after)
+    """A ledger's chain runs through the charges of all the site's studies, so no part can be left out."""
+    name, state = context.path["name"], context.node.store.cluster_state
+    context.state.get_site(name)
+    study_names = {key for key in state.list_study_names() if name in state.select_study(key).sites}
+    if not (study_names.issubset(context.list_studies()) or context.has_role("auditor")):
+        raise AuthorizationError(
+            f"the ledger of site {name!r} has charges of other studies, so it needs role 'auditor'"
+        )
+    return await context.node.services.ledgers.read_page(name, request.after)
 
 
 async def _describe_site(context: Context, name: str) -> api.SiteStatus:
@@ -268,6 +278,8 @@ async def _classify_site(
     site = context.state.sites[name]
     if site.is_offer_unconfirmed and context.state.counts_in_quorum(name):
         return "unconfirmed"
+    if site.is_withdrawn:
+        return "withdrawn"
     if offer.status != "approved":
         return "needs_recovery" if offer.recovery_reason else offer.status
     if site.public_key is None:

@@ -119,7 +119,7 @@ async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkU
     if update.batches:
         # A search wakes the polls of all sites at once.
         await context.node.write_pacer.admit_write()
-    return update
+    return replace(update, study_names=context.state.memberships.get(context.caller, ()))
 
 
 @router.serve(

@@ -17,6 +17,7 @@ from fedcausal.coordinator.node import Node
 from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Knowledge
+from fedcausal.protocol.study_names import STUDY_HEADER
 from fedcausal.web import endpoints
 
 router = Router()
@@ -27,7 +28,7 @@ CROSS_ORIGIN_MIDDLEWARE = Middleware(
     CORSMiddleware,
     allow_origins=["*"],
     allow_methods=["GET", "PUT", "POST"],
-    allow_headers=["Authorization"],
+    allow_headers=["Authorization", STUDY_HEADER],
 )
 
 

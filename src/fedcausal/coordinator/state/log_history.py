@@ -14,6 +14,7 @@ from fedcausal.coordinator.state.records import LogHistory, Rollback, State
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
+from fedcausal.protocol.study_names import qualify_search_id, split_search_id
 
 # A diverged log escapes one witness with a probability of 2^-32.
 _DIGEST_BYTES = 4
@@ -41,7 +42,8 @@ def record_search_event(state: State, search_id: str) -> None:
     """Record that the last entry submitted or published the search."""
     if search := state.searches.get(search_id):
         graph_digest = search.publication.graph_digest if search.publication else ""
-        event = SearchEvent(count_entries(state.log), search_id, search.status.submitted_at, graph_digest)
+        qualified_id = qualify_search_id(state.study_name, search_id)
+        event = SearchEvent(count_entries(state.log), qualified_id, search.status.submitted_at, graph_digest)
         state.log.recent_events.append(event)
         del state.log.recent_events[:-_MAX_RECENT_EVENT_COUNT]
 
@@ -64,7 +66,8 @@ def compute_identities_digest(state: State) -> bytes:
         name: {"role": item.role, "token_hash": item.token_hash, "is_suspended": item.is_suspended}
         for name, item in state.identities.items()
     }
-    return hashlib.sha256(msgspec.msgpack.encode(identities)).digest()[:_DIGEST_BYTES]
+    content = (identities, state.memberships) if state.memberships else identities
+    return hashlib.sha256(msgspec.msgpack.encode(content)).digest()[:_DIGEST_BYTES]
 
 
 def contains_position(history: LogHistory, position: LogPosition) -> bool:
@@ -112,8 +115,11 @@ def select_lost_events(state: State, events: Iterable[SearchEvent]) -> list[Sear
 
 
 def _contains_event(state: State, event: SearchEvent) -> bool:
-    if (search := state.searches.get(event.search_id)) is None:
+    study_name, search_id = split_search_id(event.search_id)
+    if study_name not in state.list_study_names():
         return event.search_id in state.retired_search_ids
+    if (search := (state := state.select_study(study_name)).searches.get(search_id)) is None:
+        return search_id in state.retired_search_ids
     if event.graph_digest:
         return search.publication is not None and search.publication.graph_digest == event.graph_digest
     return search.status.submitted_at == event.submitted_at

@@ -19,6 +19,7 @@ from fedcausal.coordinator.state.commands import (
     sessions,
     signatures,
     sites,
+    studies,
     webhooks,
 )
 from fedcausal.coordinator.state.commands.base import Command
@@ -30,6 +31,7 @@ from fedcausal.coordinator.state.log_history import (
     record_search_event,
 )
 from fedcausal.coordinator.state.records import READABLE_FORMAT_VERSIONS, STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.studies import edit_study
 from fedcausal.coordinator.state.write_order import (
     WriteRequest,
     check_not_refused,
@@ -38,6 +40,7 @@ from fedcausal.coordinator.state.write_order import (
 )
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.replication.interface import LiveSegments
 
 logger = logging.getLogger(__name__)
@@ -55,6 +58,7 @@ _COMMAND_TYPES = [
         sessions,
         signatures,
         sites,
+        studies,
         webhooks,
     )
     for value in vars(module).values()
@@ -77,6 +81,8 @@ class _Entry(msgspec.Struct, array_like=True):
     request: WriteRequest | None = None
     # From format 9, for the command of a user.
     audit_entry: AuditEntry | None = None
+    # From format 9: the study to whose view the command applies.
+    study_name: str = DEFAULT_STUDY
 
 
 class _Versioned(msgspec.Struct):
@@ -90,6 +96,7 @@ def encode_entry(
     format_version: int = STATE_FORMAT_VERSION,
     request: WriteRequest | None = None,
     audit_entry: AuditEntry | None = None,
+    study_name: str = DEFAULT_STUDY,
 ) -> bytes:
     try:
         encoded_command = msgspec.Raw(msgspec.msgpack.encode(command))
@@ -100,7 +107,7 @@ def encode_entry(
     request = request if format_version >= 4 else None
     audit_entry = audit_entry if format_version >= 9 else None
     return msgspec.msgpack.encode(
-        _Entry(format_version, time, segments, encoded_command, request, audit_entry)
+        _Entry(format_version, time, segments, encoded_command, request, audit_entry, study_name)
     )
 
 
@@ -141,7 +148,8 @@ class CoordinatorStateMachine:
         command = _COMMAND_DECODER.decode(entry.command)
         self._later_entries.append((slot, payload))
         try:
-            _apply_command(self.state, command, entry.request, entry.audit_entry)
+            with edit_study(self.state, entry.study_name) as view:
+                _apply_command(view, command, entry.request, entry.audit_entry)
         except FedcausalError as error:
             return error
         except (LookupError, ArithmeticError, ValueError) as error:
@@ -155,7 +163,7 @@ class CoordinatorStateMachine:
         if self.state.format_version >= 7:
             record_entry(self.state.log, payload)
             if isinstance(command, _WitnessedSearchCommand):
-                record_search_event(self.state, command.search_id)
+                record_search_event(view, command.search_id)
         self._handle_change()
         return None
 
@@ -218,10 +226,11 @@ def _classify_segments(state: State) -> LiveSegments:
     if not state.dictionary_digest:
         return LiveSegments()
     live = state.collect_live_segments()
-    hot = (live & state.unsealed_segments) | {state.dictionary_digest}
-    hot |= {site.offer.digest for site in state.sites.values() if site.offer}
-    official = next(state.iterate_official_searches(), None)
-    if official and official.publication and official.status.roster_version:
-        hot |= {official.publication.graph_digest, state.rosters[official.status.roster_version].digest}
+    hot = live & state.unsealed_segments
+    for study in map(state.select_study, state.list_study_names()):
+        hot |= {study.dictionary_digest, *(site.offer.digest for site in study.sites.values() if site.offer)}
+        official = next(study.iterate_official_searches(), None)
+        if official and official.publication and official.status.roster_version:
+            hot |= {official.publication.graph_digest, study.rosters[official.status.roster_version].digest}
     live -= hot
     return LiveSegments(frozenset(hot), frozenset(live))

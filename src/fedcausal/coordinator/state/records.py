@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from fedcausal.api.audit import AuditEntry
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
@@ -16,6 +17,7 @@ from fedcausal.protocol.population import Population
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.roster import WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
@@ -124,6 +126,8 @@ class SiteState(msgspec.Struct):
     may_have_rejoined: bool = False
     # Since format 7.
     history: HistoryState | None = None
+    # Only in a further study: the site has withdrawn from the default study, which ends its part in all.
+    has_left_cluster: bool = False
 
     @property
     def history_digest(self) -> str:
@@ -131,7 +135,7 @@ class SiteState(msgspec.Struct):
 
     @property
     def is_withdrawn(self) -> bool:
-        return self.offer is not None and self.offer.status == "withdrawn"
+        return self.has_left_cluster or (self.offer is not None and self.offer.status == "withdrawn")
 
     @property
     def ledger_entry_count(self) -> int:
@@ -322,7 +326,28 @@ class LogHistory(msgspec.Struct):
     ambiguous_search_ids: dict[str, list[str]] = {}
 
 
+class StudyState(msgspec.Struct):
+    """A further study's own values of these fields of `State`."""
+
+    dictionary_digest: str
+    # Its present and former members.
+    sites: dict[str, SiteState] = {}
+    searches: dict[str, SearchRecord] = {}
+    rosters: dict[str, RosterState] = {}
+    schedules: dict[str, ScheduleState] = {}
+    official_settings: list[OfficialSettings] = []
+    fallback_settings: list[SearchSettings | None] = []
+    first_official_thresholds: Thresholds | None = None
+    retention_clock: float = 0.0
+    retired_search_ids: list[str] = []
+    plans: PlanState = PlanState()
+    fits: dict[str, FitRecord] = {}
+    populations: dict[str, PopulationRecord] = {}
+
+
 class State(msgspec.Struct):
+    """The cluster and its default study. `select_study` gives the same view of any other study."""
+
     # The newest dictionary. That of the official graph serves until a quorum has approved this one.
     dictionary_digest: str
     identities: dict[str, Identity]
@@ -346,7 +371,7 @@ class State(msgspec.Struct):
     retention_clock: float = 0.0
     # Ids that may name a graph which this state lacks: an archived one, or one from lost writes.
     retired_search_ids: list[str] = []
-    # Segments and published searches that some replica may still lack.
+    # Segments and published searches that some replica may still lack. The search ids are qualified.
     unsealed_segments: set[str] = set()
     unsealed_searches: set[str] = set()
     writes: WriteHistory = msgspec.field(default_factory=WriteHistory)
@@ -371,12 +396,31 @@ class State(msgspec.Struct):
     populations: dict[str, PopulationRecord] = {}
     # The segments with the wheel and the requirements of the last leader that published, by file name.
     verifier: dict[str, str] = {}
+    # Since format 9. The further studies, by name. A view of one of them has none.
+    studies: dict[str, StudyState] = {}
+    # By the name of an identity or of a signed-in user. Any other belongs to the default study alone.
+    memberships: dict[str, tuple[str, ...]] = {}
+    study_name: str = DEFAULT_STUDY
     format_version: int = STATE_FORMAT_VERSION
 
     @property
     def is_upgraded(self) -> bool:
         """A command must compare `format_version` instead, since its effect is the same in every release."""
         return self.format_version == STATE_FORMAT_VERSION
+
+    def list_study_names(self) -> tuple[str, ...]:
+        return (self.study_name, *sorted(self.studies))
+
+    def select_study(self, name: str) -> "State":
+        """Return a view that shares its containers with this state. Only `edit_study` may change it."""
+        if name == self.study_name:
+            return self
+        if name not in self.studies:
+            raise NotFoundError(f"study {name!r} does not exist")
+        return replace(self, **asdict(self.studies[name]), studies={}, study_name=name)
+
+    def get_memberships(self, name: str) -> tuple[str, ...]:
+        return self.memberships.get(name, (DEFAULT_STUDY,))
 
     def get_revocations(self) -> Revocations:
         """Return the former replicas that the bundle key excludes."""
@@ -410,7 +454,9 @@ class State(msgspec.Struct):
         return [self.plans, *(record.plans for record in self.populations.values())]
 
     def is_revoked(self, name: str) -> bool:
-        return self.identities[name].token_hash is None
+        """A site that is removed from a further study counts as revoked there."""
+        is_removed = self.study_name != DEFAULT_STUDY and self.study_name not in self.get_memberships(name)
+        return is_removed or self.identities[name].token_hash is None
 
     def has_left(self, site_name: str) -> bool:
         """Return whether the site has withdrawn or its credential is revoked."""
@@ -458,6 +504,8 @@ class State(msgspec.Struct):
 
     def collect_live_segments(self) -> set[str]:
         digests = {self.dictionary_digest, *self.verifier.values()}
+        for name in self.studies:
+            digests |= self.select_study(name).collect_live_segments()
         for plans in self.list_plan_states():
             digests.update(filter(None, [plans.digest]), plans.inputs.content_digests)
         for site in self.sites.values():

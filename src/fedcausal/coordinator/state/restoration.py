@@ -9,6 +9,7 @@ from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.commands.searches import FailSearch
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, Identity, State
 from fedcausal.coordinator.state.schedules import choose_search_id, find_last_occurrence
+from fedcausal.coordinator.state.studies import edit_study
 from fedcausal.protocol.errors import InputError
 
 _UNFINISHED_ERROR = (
@@ -33,6 +34,12 @@ def start_generation(state: State) -> None:
     state.log.rollback = None
     # The lost writes may have taken a role from a group, or ended a session.
     state.sign_in_provider, state.sessions = None, {}
+    for name in state.list_study_names():
+        with edit_study(state, name) as view:
+            _distrust_study(view)
+
+
+def _distrust_study(state: State) -> None:
     for site in state.sites.values():
         # This includes a revoked site, which the lost cluster may have readmitted.
         site.is_offer_unconfirmed = site.is_ledger_unconfirmed = True

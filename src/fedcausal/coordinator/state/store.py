@@ -1,6 +1,7 @@
 """Typed access to the replicated state and its segments."""
 
 import asyncio
+import copy
 import time
 from collections.abc import Callable, Sequence
 from contextlib import nullcontext, suppress
@@ -25,6 +26,7 @@ from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.population_definition import apply_population
 from fedcausal.protocol.roster import Plan, Roster
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.replication.interface import MAX_PAYLOAD_BYTES, ReplicatedLog, StateMachine
 
 _Document = TypeVar("_Document")
@@ -61,12 +63,13 @@ def _count_names(offer: Offer) -> int:
 
 class Store:
     def __init__(self, create_log: Callable[[StateMachine], ReplicatedLog]) -> None:
+        self.study_name = DEFAULT_STUDY
         self.changes = ChangeSignal()
         self._machine = CoordinatorStateMachine(self.changes.notify)
         self.log = create_log(self._machine)
         self._offers: AsyncCache[str, Offer] = AsyncCache(capacity=5_000_000, get_size=_count_names)
-        self._dictionaries: AsyncCache[str, Dictionary] = AsyncCache(capacity=4)
-        self._approval_digests: AsyncCache[str, str] = AsyncCache(capacity=4)
+        self._dictionaries: AsyncCache[str, Dictionary] = AsyncCache(capacity=32)
+        self._approval_digests: AsyncCache[str, str] = AsyncCache(capacity=32)
         self._rosters: AsyncCache[str, Roster] = AsyncCache(capacity=4)
         self._plans: AsyncCache[str, tuple[Plan, ...]] = AsyncCache(capacity=16)
         self._graphs: AsyncCache[tuple[str, bool], bytes] = AsyncCache(capacity=128 << 20, get_size=len)
@@ -74,7 +77,17 @@ class Store:
     @property
     def state(self) -> State:
         """Do not keep the result across an await: a follower's state can be replaced by a snapshot."""
+        return self._machine.state.select_study(self.study_name)
+
+    @property
+    def cluster_state(self) -> State:
         return self._machine.state
+
+    def select_study(self, name: str) -> "Store":
+        """Return a store with the same log and caches, whose state and commands are those of the study."""
+        store = copy.copy(self)
+        store.study_name = name
+        return store
 
     def get_member_urls(self) -> dict[str, str]:
         """Return the base URL of each current member, by replica id."""
@@ -191,7 +204,9 @@ class Writer:
                 "the replicas are being upgraded; repeat the request when all run one release"
             )
         format_version = STATE_FORMAT_VERSION if is_upgrade else state.format_version
-        payload = encode_entry(command, time.time(), digests, format_version, request, audit_entry)
+        payload = encode_entry(
+            command, time.time(), digests, format_version, request, audit_entry, state.study_name
+        )
         if len(payload) > MAX_PAYLOAD_BYTES:
             raise InputError(
                 f"{type(command).__name__} has {len(payload)} bytes; the limit is {MAX_PAYLOAD_BYTES}"

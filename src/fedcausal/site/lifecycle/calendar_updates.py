@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from fedcausal.ingest.frozen.cohort import compute_projection_digest
+from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
@@ -29,6 +30,8 @@ class Forecast:
     config: SiteConfig
     charges: Sequence[Charge]
     today: date
+    # Only for a further study: the price table of the default study.
+    site_table: PriceTable | None = None
 
     def quote_replacement(self) -> Price | None:
         table = self.config.table
@@ -84,7 +87,7 @@ def build_forecast(directory: SiteDirectory, config: SiteConfig | None = None) -
     """`config` need not be the stored one. Nothing is stored or sent."""
     config = config or directory.read_config()
     command = _build_command(directory, read_intact_chain(directory, config.site_name).charges)
-    return Forecast(apply_command(config, command), command.charges, command.today)
+    return Forecast(apply_command(config, command), command.charges, command.today, command.site_table)
 
 
 def build_default_forecast(directory: SiteDirectory) -> Forecast:
@@ -119,7 +122,8 @@ def replace_export(site_directory: Path) -> None:
 
 def _build_command(directory: SiteDirectory, charges: Sequence[Charge]) -> commands.AdvanceDate:
     project_entry = partial(_project_entry, directory)
-    return commands.AdvanceDate(get_today(), tuple(charges), directory.read_keys(), project_entry)
+    site_table = directory.site.read_config().table if directory.is_further_study else None
+    return commands.AdvanceDate(get_today(), tuple(charges), directory.read_keys(), project_entry, site_table)
 
 
 def _project_entry(

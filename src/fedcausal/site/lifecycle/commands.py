@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from datetime import date
 
 from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Price
@@ -119,6 +120,8 @@ class AdvanceDate:
     keys: SiteKeys
     # Returns None if the entry's files are lost.
     project_entry: Callable[[CohortEntry, tuple[str, ...]], Projection | None]
+    # Only for a further study: the price table of the default study.
+    site_table: PriceTable | None = None
 
 
 @dataclass(frozen=True)

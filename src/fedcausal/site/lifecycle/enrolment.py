@@ -50,10 +50,11 @@ def enrol_site(
         raise InputError(f"the invitation of {invitation.name!r} has role {invitation.role!r}, not 'site'")
     if secret is not None:
         SiteKeys(secret)
-    directory = SiteDirectory(site_directory)
+    if (directory := SiteDirectory(site_directory)).is_further_study:
+        raise InputError(f"{site_directory} is the directory of a study; enrol {directory.site.path}")
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with directory.hold_lock("config"), ExitStack() as stack:
-        history = _read_remaining_history(directory, invitation.name)
+        history = read_remaining_history(directory, invitation.name)
         new_secret = _choose_new_secret(directory, secret, directory.config_path.exists())
         if checkpoint_path is not None:
             _check_checkpoint_path(checkpoint_path)
@@ -168,7 +169,7 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         ) from write_error
 
 
-def _read_remaining_history(directory: SiteDirectory, site_name: str) -> History:
+def read_remaining_history(directory: SiteDirectory, site_name: str) -> History:
     """Return the history of site.json or, if that is unreadable, of an earlier release's copies of it."""
     if directory.config_path.exists():
         try:
@@ -182,7 +183,7 @@ def _read_remaining_history(directory: SiteDirectory, site_name: str) -> History
                     f"but the invitation is for {site_name!r}"
                 )
             return history
-    history = History(SiteConfig(site_name))
+    history = History(SiteConfig(site_name, study_name=directory.study_name))
     if directory.read_local_checkpoint().history:
         return history
     # cohorts/ may be from a backup, and nothing else has the later approvals of an earlier release.

@@ -5,16 +5,17 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import compute_dictionary_digest
-from fedcausal.privacy.prices import BudgetOptions, PriceTable, build_price_table
+from fedcausal.privacy.prices import BudgetOptions, PriceTable, build_price_table, build_study_table
 from fedcausal.privacy.reservations import (
-    MAIN_STUDY,
     Charge,
     Reservation,
     list_released_reservations,
     sum_committed_rhos,
 )
+from fedcausal.privacy.study_charges import find_exceeded_limit
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, get_epoch
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.site.lifecycle import additions
 from fedcausal.site.lifecycle.commands import AdvanceDate, Projection
 from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
@@ -39,7 +40,9 @@ def advance_calendar(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
         config = replace(config, waiting_snapshot=export.valid_snapshot)
     if approval is None:
         return config
-    if config.table is None or config.table.options != approval.options:
+    if config.study_name != DEFAULT_STUDY:
+        config = _update_study_table(config, approval.options, command)
+    elif config.table is None or config.table.options != approval.options:
         config = _rebuild_table(config, approval.options, command)
     waiting = config.waiting_snapshot
     if config.table and waiting and not config.list_changed_variables(waiting.dictionary):
@@ -79,14 +82,36 @@ def _get_size_price(options: BudgetOptions) -> Price:
     return Price(_SIZE_FLOOR_SHARE / (2 * options.min_record_count**2), 0.0)
 
 
-def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
+def _update_study_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
+    """Follow the site's limits. The price changes only with the study's own `options`."""
+    if command.site_table is None:
+        return config
+    kept_rho = config.table.export_rho if config.table and config.table.options == options else 0.0
+    epoch = get_epoch(command.today)
+    table = build_study_table(
+        command.site_table, config.study_name, options, kept_rho or options.export_rho, epoch
+    )
+    # Another study can take the rest of the floor before this export has answered.
+    if config.export and (
+        not kept_rho or find_exceeded_limit(table, command.charges, [config.export.reservation])
+    ):
+        config = _restart_unreleased_export(config, command)
+    return replace(config, table=table)
+
+
+def _restart_unreleased_export(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
+    """An export that has answered nothing waits again, for the price of the new table."""
     export = config.export
     if export and export.reservation not in list_released_reservations(command.charges):
-        # An export that has answered nothing starts again, at the price of the new table.
         if config.waiting_snapshot is None:
             price = export.reservation.price
             config = replace(config, waiting_snapshot=export.valid_snapshot, replacement_price=price)
         config = replace(config, export=None)
+    return config
+
+
+def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
+    config = _restart_unreleased_export(config, command)
     if config.size_charge is None:
         snapshot = config.newest_snapshot
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
@@ -142,7 +167,7 @@ def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) 
             return config
         entries.append(replace(entry, row_count=counted.row_count))
     index = config.find_unused_index(command.charges)
-    reservation = Reservation(index, MAIN_STUDY, get_epoch(command.today), price)
+    reservation = Reservation(index, config.study_name, get_epoch(command.today), price)
     export = _describe_export(
         replace(snapshot, cohorts=(entries[0],)), projection, approval, reservation, command
     )

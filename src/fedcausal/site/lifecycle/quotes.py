@@ -5,12 +5,15 @@ from collections.abc import Sequence
 from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import (
     Charge,
+    Reservation,
     compose_commitments,
     list_commitments,
     list_released_reservations,
     sum_committed_rhos,
 )
+from fedcausal.privacy.study_charges import find_exceeded_limit
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 # Below this share of the table's price, an export would have more than twice the noise. It waits instead.
 _MIN_PRICE_SHARE = 0.25
@@ -18,8 +21,19 @@ _MIN_PRICE_SHARE = 0.25
 
 def is_refresh_included(table: PriceTable, charges: Sequence[Charge], epoch: int) -> bool:
     """Return whether the period of `epoch` has released no export."""
-    released = (item for item in list_released_reservations(charges) if not item.selection)
+    released = (
+        item
+        for item in list_released_reservations(charges)
+        if item.study == table.study_name and not item.selection
+    )
     return all(table.get_period(item.epoch) != table.get_period(epoch) for item in released)
+
+
+def find_study_refusal(table: PriceTable, charges: Sequence[Charge], epoch: int) -> str:
+    """Return why a further study can start no export in `epoch`, or the empty text."""
+    unused_index = 1 + max((charge.snapshot_index for charge in charges), default=0)
+    reservation = Reservation(unused_index, table.study_name, epoch, table.get_export_price(table.export_rho))
+    return find_exceeded_limit(table, charges, [reservation])
 
 
 def quote_export(table: PriceTable, charges: Sequence[Charge], epoch: int) -> Price | None:
@@ -27,6 +41,9 @@ def quote_export(table: PriceTable, charges: Sequence[Charge], epoch: int) -> Pr
 
     It is at most the table's price, and takes nothing from the export of a later period.
     """
+    if table.study_name != DEFAULT_STUDY:
+        is_refused = not table.export_rho or find_study_refusal(table, charges, epoch)
+        return None if is_refused else table.get_export_price(table.export_rho)
     commitments = list_commitments(charges, ()).items()
     used_price = compose_commitments({item: price for item, price in commitments if item.epoch == epoch})
     reserved_rho = max(table.period_count - 1 - table.get_period(epoch), 0) * table.export_rho

@@ -82,6 +82,7 @@ def take_snapshot(
     A trial may resample its patients. The steward's commands are not trials.
     """
     directory, table = SiteDirectory(site_directory), adapt_table(table, dictionary)
+    dictionary = replace(dictionary, study_name=directory.study_name if directory.is_further_study else "")
     extraction = table.provenance.extraction
     if mismatch := find_study_mismatch(dictionary.study_digest, extraction):
         raise InputError(f"{mismatch}; pass that file with --omop")

@@ -1,5 +1,6 @@
 """What the steward has decided, and the manifest of the exports and cohorts that follow from it."""
 
+import zlib
 from collections.abc import Iterable
 from datetime import date
 from typing import Annotated, Literal
@@ -16,6 +17,7 @@ from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.population import MAX_APPROVED_POPULATION_COUNT, Population
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -194,6 +196,8 @@ class SiteConfig(_Record, frozen=True):
     # The date of the last AdvanceDate, and whether a decision that it must apply has followed it.
     advanced_on: date | None = None
     has_pending_decision: bool = False
+    # A further study has a configuration of its own. Its budget is that of the default study's.
+    study_name: str = DEFAULT_STUDY
 
     @property
     def has_conflict(self) -> bool:
@@ -215,9 +219,34 @@ class SiteConfig(_Record, frozen=True):
         return next(reversed(self.list_valid_snapshots()), None)
 
     def find_unused_index(self, charges: Iterable[Charge]) -> int:
-        """Return a snapshot index that is neither charged nor reserved."""
-        holders = (*charges, self.size_charge, self.export and self.export.reservation)
-        return max((item.snapshot_index for item in holders if item), default=-1) + 1
+        """Return a snapshot index that is neither charged nor reserved.
+
+        No study sees another's reservation before its first charge, so each has its own range of indices.
+        """
+        own_charges = (
+            item
+            for item in charges
+            if (item.reservation.study if item.reservation else DEFAULT_STUDY) == self.study_name
+        )
+        holders = (*own_charges, self.size_charge, self.export and self.export.reservation)
+        range_number = 0 if self.study_name == DEFAULT_STUDY else 1 + zlib.crc32(self.study_name.encode())
+        return max((item.snapshot_index + 1 for item in holders if item), default=range_number << 20)
+
+    def limit_to_site(self, site_config: "SiteConfig") -> "SiteConfig":
+        """Return a further study's configuration as far as `site_config`, the default study's, permits it."""
+        own, shared = self.approval, site_config.approval
+        is_withdrawn = self.is_withdrawn or site_config.is_withdrawn
+        has_budget = site_config.table and not site_config.has_approval_conflict
+        if not (
+            own and shared and has_budget and self.cluster_fingerprint == site_config.cluster_fingerprint
+        ):
+            return replace(self, approval=None, is_withdrawn=is_withdrawn)
+        options = replace(
+            own.options,
+            lifetime_rho=shared.options.lifetime_rho,
+            min_record_count=max(own.options.min_record_count, shared.options.min_record_count),
+        )
+        return replace(self, approval=replace(own, options=options), is_withdrawn=is_withdrawn)
 
     def is_advance_due(self, today: date, keys: SiteKeys) -> bool:
         export = None if self.waiting_snapshot else self.export

@@ -7,10 +7,19 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import OfferStatus, RefusalReason
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
-from fedcausal.privacy.population_charges import choose_population_index, find_exceeded_limit
-from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, Reservation, compose_charges
+from fedcausal.privacy.keys import SiteKeys
+from fedcausal.privacy.prices import PriceTable
+from fedcausal.privacy.reservations import (
+    FLOOR_SHARE_PER_RHO,
+    Charge,
+    Reservation,
+    compose_charges,
+    list_released_reservations,
+)
 from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.privacy.study_charges import choose_population_index, find_exceeded_limit
 from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, Price, Purpose
+from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 
 # A fit can be almost free, so only this bounds the ledger entries and passes that a coordinator can cause.
@@ -47,6 +56,15 @@ class Authority:
     has_missing_records: bool = False
     # `list_population_exports`: one for each approved population of the export in service.
     populations: Sequence[Export] = ()
+    # Only for a further study: the default study's configuration. `config` is already limited to it.
+    site_config: SiteConfig | None = None
+
+    @property
+    def site_table(self) -> PriceTable:
+        """It has the limits that all studies share."""
+        table = (self.site_config or self.config).table
+        assert table, "an export enters service only under a price table"
+        return table
 
     def get_cohort(self, cohort_id: str) -> tuple[Export, SealedCohort]:
         """Raise RefusalError unless the cohort is offered."""
@@ -73,6 +91,13 @@ class Authority:
             return "withdrawn"
         is_approved = self.config.approval and not self.config.has_conflict and not self.has_missing_records
         return "no_export" if is_approved else "not_approved"
+
+
+def build_authority(config: SiteConfig, keys: SiteKeys, site_config: SiteConfig | None = None) -> Authority:
+    """`site_config` is the default study's, if `config` is that of a further one."""
+    config = config.limit_to_site(site_config) if site_config else config
+    populations = list_population_exports(config, keys)
+    return Authority(config, config.list_offered_exports(keys), False, populations, site_config)
 
 
 def authorize_offers(authority: Authority, charges: Sequence[Charge]) -> list[Charge]:
@@ -111,6 +136,8 @@ def authorize_request(authority: Authority, charges: Sequence[Charge], request: 
     if reservation.selection:
         _check_source_is_charged(authority, charges, export, cohort)
         reservation = _reserve_population(authority, charges, cohort)
+    elif authority.site_config and reservation not in list_released_reservations(charges):
+        _check_study_limits(authority, charges, reservation)
     answered_count = sum(charge.purpose == purpose for charge in paid)
     if purpose == "fit":
         price = _get_fit_price(request, answered_count)
@@ -152,8 +179,7 @@ def _reserve_population(authority: Authority, charges: Sequence[Charge], cohort:
 
     The ledger is its only record, so a restored or cloned site selects the same one.
     """
-    source, table, reservation = authority.exports[0], authority.config.table, cohort.reservation
-    assert table, "an export enters service only under a price table"
+    reservation = cohort.reservation
     for charge in charges:
         if charge.cohort_id == cohort.cohort_id and charge.reservation:
             return charge.reservation
@@ -161,10 +187,16 @@ def _reserve_population(authority: Authority, charges: Sequence[Charge], cohort:
     reservation = replace(
         reservation, snapshot_index=choose_population_index(reservation, charges, unused_index)
     )
-    active = [source.reservation, *(item.reservation for item in source.cohorts), reservation]
-    if detail := find_exceeded_limit(table, charges, active):
-        raise RefusalError("over_budget", detail)
+    _check_study_limits(authority, charges, reservation)
     return reservation
+
+
+def _check_study_limits(authority: Authority, charges: Sequence[Charge], reservation: Reservation) -> None:
+    """The default study's export counts in full, also if it has answered nothing yet."""
+    export = (authority.site_config or authority.config).export
+    active = [export.reservation, *(item.reservation for item in export.cohorts)] if export else []
+    if detail := find_exceeded_limit(authority.site_table, charges, [*active, reservation]):
+        raise RefusalError("over_budget", detail)
 
 
 def find_population_refusal(authority: Authority, charges: Sequence[Charge], export: Export) -> str:
@@ -204,8 +236,7 @@ def _list_fit_totals(
     authority: Authority, charges: Sequence[Charge], reservation: Reservation
 ) -> list[tuple[str, Price, Price]]:
     """Return the description, the total and the limit of each group of fits that `reservation` is in."""
-    table = authority.config.table
-    assert table, "an export enters service only under a price table"
+    table = authority.site_table
     fits = [(item, item.reservation.epoch) for item in charges if item.purpose == "fit" and item.reservation]
     year, account_rho = table.get_year(reservation.epoch), table.limits["fits"]
     return [

@@ -6,8 +6,7 @@ import time
 
 from fedcausal.api.site_messages import Offer
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.site.lifecycle.populations import list_population_exports
-from fedcausal.site.publication.authorization import Authority
+from fedcausal.site.publication.authorization import Authority, build_authority
 from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.storage.directory import SiteDirectory
 
@@ -61,14 +60,16 @@ class AuthorityLoader:
         )
 
     def _read_watched_state(self) -> object:
-        return self._directory.list_withdrawal_markers(), self._directory.read_config_content()
+        directories = dict.fromkeys((self._directory, self._directory.site))
+        return [(item.list_withdrawal_markers(), item.read_config_content()) for item in directories]
 
     def _load_authority(self) -> Authority:
-        config, self._expires_at = self._directory.read_config(), math.inf
+        site_config = self._directory.site.read_config() if self._directory.is_further_study else None
+        authority = build_authority(self._directory.read_config(), self._keys, site_config)
+        config, self._expires_at = authority.config, math.inf
         is_serving = config.approval and not config.is_withdrawn and not config.has_conflict
         if is_serving and self._directory.list_missing_cohorts(config.list_required_entries()):
             # A graph of the remaining records would differ. Their return does not change site.json.
             self._expires_at = time.monotonic() + _MISSING_COHORT_CHECK_INTERVAL
             return Authority(config, (), has_missing_records=True)
-        populations = list_population_exports(config, self._keys)
-        return Authority(config, config.list_offered_exports(self._keys), populations=populations)
+        return authority

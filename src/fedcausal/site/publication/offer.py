@@ -68,7 +68,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         dictionary_digests=config.dictionary_digests,
         refresh_epoch=refresh_epoch if refresh_epoch < table.end_epoch else None,
         is_one_off=table.options.is_one_off,
-        fit_allowance=table.fit_allowance,
+        fit_allowance=authority.site_table.fit_allowance,
         fit_remaining=compute_remaining_fit_price(authority, charges),
         populations=populations,
     )

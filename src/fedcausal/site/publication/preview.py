@@ -12,7 +12,7 @@ from fedcausal.ingest.summary import ColumnSummary, summarize_table
 from fedcausal.ingest.table import CohortTable, ProjectedTable
 from fedcausal.privacy.accounting import CONVERSION_DELTA, convert_rho_to_epsilon
 from fedcausal.privacy.keys import SECRET_BYTE_COUNT, SiteKeys
-from fedcausal.privacy.prices import BudgetOptions, build_price_table
+from fedcausal.privacy.prices import BudgetOptions, build_price_table, build_study_table
 from fedcausal.privacy.reservations import sum_committed_rhos
 from fedcausal.privacy.round_prices import ROUND_SHARES, get_round_price
 from fedcausal.protocol.dictionary import Dictionary
@@ -81,8 +81,15 @@ def preview_cohort(table: CohortTable, dictionary: Dictionary, forecast: Forecas
     options = approval.options if approval else BudgetOptions()
     frozen_names = dictionary.select_definitions(table.variable_names).names
     names = tuple(name for name in frozen_names if not approval or name in approval.variable_names)
-    price_table = forecast.config.table or build_price_table(
-        options, sum_committed_rhos(charges, ()), table.row_count, get_epoch(forecast.today)
+    study_table = forecast.site_table and build_study_table(
+        forecast.site_table, forecast.config.study_name, options, None, get_epoch(forecast.today)
+    )
+    price_table = (
+        forecast.config.table
+        or study_table
+        or build_price_table(
+            options, sum_committed_rhos(charges, ()), table.row_count, get_epoch(forecast.today)
+        )
     )
     calendar = build_calendar(price_table, charges, forecast.today, table.row_count, len(names))
     price, min_record_count = calendar.export_price, options.min_record_count

@@ -1,6 +1,5 @@
 """Turns a batch of queries into charged, signed answers. No other code signs an answer."""
 
-import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -50,8 +49,6 @@ class Releaser:
         computer: AnswerComputer,
         get_authority: Callable[[], Authority],
     ) -> None:
-        # Held from the authorization of a charge to its commit, and by any other user of `ledger`.
-        self.ledger_lock = threading.Lock()
         self._keys = keys
         self._ledger = ledger
         self._computer = computer
@@ -61,7 +58,7 @@ class Releaser:
         """Return the current authority, once the noisy counts that its offer depends on are charged."""
         chain = self._ledger.chain
         while authorize_offers(authority := self._get_authority(), chain.charges):
-            with self.ledger_lock:
+            with self._ledger.lock:
                 self._ledger.confirm_checkpoint()
                 if unpaid := authorize_offers(self._get_authority(), chain.charges):
                     self._try_commit_entry(unpaid, {})
@@ -84,7 +81,7 @@ class Releaser:
 
     def release_batch(self, computed: ComputedBatch) -> list[ChargedAnswer]:
         """Return the answers once every charge is durable on the replicas and in the local ledger."""
-        with self.ledger_lock:
+        with self._ledger.lock:
             if self._has_unpaid_answer(computed):
                 self._ledger.confirm_checkpoint()
             else:

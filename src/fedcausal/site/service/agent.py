@@ -68,7 +68,9 @@ class SiteAgent:
         releaser: Releaser,
         activity: ActivityMonitor,
         stop_event: threading.Event,
+        set_studies: Callable[[Sequence[str]], None],
     ) -> None:
+        self._set_studies = set_studies
         self._link = link
         self._loader = loader
         self._publisher = publisher
@@ -157,6 +159,7 @@ class SiteAgent:
             _logger.error("message_rejected", extra={"cause": str(error)})
             self._stop_event.wait(_REJECTION_DELAY)
             return
+        self._set_studies(update.study_names)
         if update.needs_offer:
             self._publisher.request_offer()
         for batch_id in update.dropped_batch_ids:

@@ -11,6 +11,7 @@ import msgspec
 from fedcausal.api import site_messages as messages
 from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.roster import ANSWER_CODE_VERSION
+from fedcausal.protocol.study_names import DEFAULT_STUDY, MAX_FURTHER_STUDY_COUNT
 from fedcausal.site.service.leader_connection import LeaderConnection
 from fedcausal.site.service.uploader import MAX_WHOLE_BODY_BYTES, Uploader
 from fedcausal.transport.connection import Credential, read_credential
@@ -36,6 +37,7 @@ class _RawUpdate(msgspec.Struct):
     batches: Annotated[tuple[msgspec.Raw, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
     dropped_batch_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
     needs_offer: bool = False
+    study_names: Annotated[tuple[str, ...], msgspec.Meta(max_length=1 + MAX_FURTHER_STUDY_COUNT)] = ()
 
 
 class _BatchHeader(msgspec.Struct):
@@ -46,7 +48,8 @@ class _BatchHeader(msgspec.Struct):
 class CoordinatorLink:
     """Raises UnavailableError when no replica serves a request within `retry_timeout` seconds."""
 
-    def __init__(self, credential_path: Path, retry_timeout: float) -> None:
+    def __init__(self, credential_path: Path, retry_timeout: float, study_name: str = DEFAULT_STUDY) -> None:
+        self._study_name = study_name
         self._credential_path = credential_path
         self._retry_timeout = retry_timeout
         self._connection = self._create_connection(read_credential(credential_path))
@@ -74,7 +77,9 @@ class CoordinatorLink:
 
     def _create_connection(self, credential: Credential) -> LeaderConnection:
         witness = open_witness(self._credential_path, credential.cluster_id)
-        return LeaderConnection(credential, self._retry_timeout, _MAX_RESPONSE_SIZE, witness)
+        return LeaderConnection(
+            credential, self._retry_timeout, _MAX_RESPONSE_SIZE, witness, self._study_name
+        )
 
     def get_study(self) -> messages.Study:
         return messages.decode_message(self._send_message("GET", messages.STUDY_PATH)[1], messages.Study)
@@ -162,7 +167,9 @@ class CoordinatorLink:
                 batches.append(messages.decode_message(content, messages.WorkBatch))
             except InputError as error:
                 refusals.append(messages.Refusal(header.batch_id, "invalid_query", str(error)))
-        return messages.WorkUpdate(tuple(batches), update.dropped_batch_ids, update.needs_offer), refusals
+        return messages.WorkUpdate(
+            tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names
+        ), refusals
 
     def post_submission(
         self, submission: messages.Submission, check_consent: Callable[[], object] = lambda: None

@@ -8,6 +8,7 @@ import httpx
 
 from fedcausal.api import site_messages as messages
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.transport.connection import Connection, Credential, Request, Route
 from fedcausal.transport.witness import Witness
 
@@ -32,8 +33,9 @@ class LeaderConnection(Connection):
         retry_timeout: float,
         max_response_size: float,
         witness: Witness | None = None,
+        study_name: str = DEFAULT_STUDY,
     ) -> None:
-        super().__init__(credential, retry_timeout, max_response_size, witness)
+        super().__init__(credential, retry_timeout, max_response_size, witness, study_name)
         self._announced_route: Route | None = None
         self._is_watching = True
         self._attempt_slots = threading.Semaphore(_MAX_ATTEMPT_COUNT)

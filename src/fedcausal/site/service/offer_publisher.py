@@ -116,7 +116,7 @@ class OfferPublisher:
             return
         # Another copy of the site may have advanced its calendar, or made charges.
         self._history.synchronize()
-        with self._releaser.ledger_lock:
+        with self._ledger.lock:
             # Under a new token, the replicas accept the entries that they lack only after the next offer.
             with suppress(AuthorizationError):
                 self._ledger.catch_up()

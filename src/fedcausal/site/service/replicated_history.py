@@ -17,7 +17,7 @@ _logger = logging.getLogger(__name__)
 def open_link(directory: SiteDirectory, retry_timeout: float) -> closing[CoordinatorLink]:
     """Raise InputError, without a request, unless the credential is for the site's cluster."""
     directory.read_credential()
-    return closing(CoordinatorLink(directory.credential_path, retry_timeout))
+    return closing(CoordinatorLink(directory.credential_path, retry_timeout, directory.study_name))
 
 
 class ReplicatedHistory:

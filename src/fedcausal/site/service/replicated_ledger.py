@@ -12,6 +12,7 @@ The steward's confirmation overrides all three.
 """
 
 import logging
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
@@ -102,7 +103,7 @@ def fetch_lost_ledger(directory: SiteDirectory, timeout: float) -> None:
 
     A ledger that reaches the checkpoints needs no coordinator, but gets its entries if it answers at once.
     """
-    if not is_local_ledger_current(directory):
+    if not is_local_ledger_current(directory := directory.site):
         with open_link(directory, timeout) as link:
             update_local_ledger(directory, link, timeout, ReplicatedLedger.catch_up)
         return
@@ -140,13 +141,15 @@ def update_local_ledger(
 
 
 class ReplicatedLedger:
-    """Used by one thread at a time, except for `repair_replicas`.
+    """Used by the holder of `lock`, except for `repair_replicas`.
 
     LedgerError means that the site must stop; UnavailableError allows a retry.
     """
 
     def __init__(self, ledger: Ledger, link: CoordinatorLink, directory: SiteDirectory) -> None:
         self.chain = ledger.chain
+        # Held from the authorization of a charge to its commit, and by any other user, in all studies.
+        self.lock = threading.Lock()
         self._ledger = ledger
         self._link = link
         # Its site.json names the checkpoint, which the steward can move while the site runs.

@@ -19,6 +19,7 @@ from fedcausal.privacy.ledger import LedgerError, read_entries
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.files import read_input, sync_directory, write_atomically
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.site.lifecycle.commands import Command, Withdraw
 from fedcausal.site.lifecycle.history import History
 from fedcausal.site.lifecycle.recovery import merge_histories
@@ -38,6 +39,9 @@ from fedcausal.transport.credentials import compute_authority_fingerprint, get_p
 
 # Such a file is a Withdraw command that a full disk kept out of site.json. Its name is the entry id.
 _WITHDRAWAL_PREFIX = "withdrawn-"
+_STUDIES_DIRECTORY_NAME = "further-studies"
+# The locks of the one service, and of its ledger.
+_SITE_LOCKS = ("serve", "ledger")
 
 
 class DamagedConfigError(InputError):
@@ -55,7 +59,28 @@ def append_command(history: History, command: Command) -> History:
 
 @dataclass(frozen=True)
 class SiteDirectory:
+    """A further study's is inside the site's, whose secret, credential, ledger and service it shares."""
+
     path: Path
+
+    @property
+    def is_further_study(self) -> bool:
+        return self.path.absolute().parent.name == _STUDIES_DIRECTORY_NAME
+
+    @property
+    def study_name(self) -> str:
+        return self.path.absolute().name if self.is_further_study else DEFAULT_STUDY
+
+    @property
+    def site(self) -> "SiteDirectory":
+        """The directory of the whole site, and of its default study."""
+        return SiteDirectory(self.path.absolute().parent.parent) if self.is_further_study else self
+
+    def select_study(self, name: str) -> "SiteDirectory":
+        return SiteDirectory(self.path / _STUDIES_DIRECTORY_NAME / name)
+
+    def list_study_names(self) -> list[str]:
+        return sorted(path.name for path in self.path.glob(f"{_STUDIES_DIRECTORY_NAME}/*/"))
 
     @property
     def config_path(self) -> Path:
@@ -63,16 +88,16 @@ class SiteDirectory:
 
     @property
     def secret_path(self) -> Path:
-        return self.path / "secret"
+        return self.site.path / "secret"
 
     @property
     def detached_secret_path(self) -> Path:
         """It holds the key fingerprint of a secret that a systemd credential supplies."""
-        return self.path / "secret-fingerprint"
+        return self.site.path / "secret-fingerprint"
 
     @property
     def credential_path(self) -> Path:
-        return self.path / "credential.json"
+        return self.site.path / "credential.json"
 
     @property
     def local_checkpoint_path(self) -> Path:
@@ -89,7 +114,7 @@ class SiteDirectory:
 
     @property
     def ledger_path(self) -> Path:
-        return self.state_directory / "ledger.sqlite"
+        return self.site.state_directory / "ledger.sqlite"
 
     @property
     def answers_path(self) -> Path:
@@ -299,10 +324,10 @@ class SiteDirectory:
 
     def read_keys(self) -> SiteKeys:
         if self.secret_path.exists() or not self.detached_secret_path.exists():
-            return SiteKeys(read_secret(self.secret_path))
+            return SiteKeys(read_secret(self.secret_path), self.study_name)
         secret = read_secret(path := locate_credential())
         self.check_detached_secret(secret, str(path))
-        return SiteKeys(secret)
+        return SiteKeys(secret, self.study_name)
 
     def check_detached_secret(self, secret: bytes, origin: str) -> None:
         """Under another secret, the same records would get new noise, for a new charge."""
@@ -326,7 +351,7 @@ class SiteDirectory:
     def read_credential(self) -> Credential:
         """Raise InputError if it is for another cluster than the history names, as in an old backup."""
         credential = read_credential(self.credential_path)
-        expected = self.read_config().cluster_fingerprint
+        expected = self.site.read_config().cluster_fingerprint
         if expected not in ("", fingerprint := compute_authority_fingerprint(credential.authority_pem)):
             raise InputError(
                 f"{self.credential_path} is for the cluster with fingerprint {fingerprint}, but the site "
@@ -339,11 +364,12 @@ class SiteDirectory:
         """Exclude other processes that use the same `purpose`. The lock ends with the process."""
         if not self.path.is_dir():
             raise InputError(f"{self.path} is not a site directory; run `fedcausal site enrol`")
-        with open(self.path / f".{purpose}.lock", "w") as lock_file:
+        path = self.site.path if purpose in _SITE_LOCKS else self.path
+        with open(path / f".{purpose}.lock", "w") as lock_file:
             try:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | (0 if should_wait else fcntl.LOCK_NB))
             except BlockingIOError as error:
-                raise LockedError(f"another `fedcausal site {purpose}` is running in {self.path}") from error
+                raise LockedError(f"another `fedcausal site {purpose}` is running in {path}") from error
             yield
 
 

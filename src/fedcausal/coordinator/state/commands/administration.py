@@ -9,6 +9,7 @@ from fedcausal.coordinator.state.records import Identity, SiteState, State
 from fedcausal.coordinator.state.write_order import record_refusal
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roles import Role
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 
 class InviteIdentity(Command, frozen=True):
@@ -17,8 +18,11 @@ class InviteIdentity(Command, frozen=True):
     token_hash: str
     # Seconds, or 0 if the token never expires.
     lifetime: float = 0.0
+    # A user belongs to this study alone. A site also belongs to the default study.
+    study_name: str = DEFAULT_STUDY
 
     def apply(self, state: State) -> None:
+        study = state.select_study(self.study_name)
         if existing := state.identities.get(self.name):
             fields = existing.role, existing.token_hash, existing.lifetime, existing.is_suspended
             if fields == (self.role, self.token_hash, self.lifetime, False):
@@ -28,7 +32,10 @@ class InviteIdentity(Command, frozen=True):
         state.identities[self.name] = identity = Identity(self.role, self.token_hash)
         identity.set_lifetime(self.lifetime, state.clock)
         if self.role == "site":
-            state.sites[self.name] = SiteState()
+            state.sites[self.name], study.sites[self.name] = SiteState(), SiteState()
+        state.memberships.pop(self.name, None)
+        if self.study_name != DEFAULT_STUDY:
+            state.memberships[self.name] = (*[DEFAULT_STUDY] * (self.role == "site"), self.study_name)
 
 
 class SetToken(Command, frozen=True):
@@ -62,7 +69,8 @@ class SetToken(Command, frozen=True):
         if identity.role == "site":
             state.sites[self.name].public_key = None
             if state.format_version >= 7:
-                _clear_vacant_baselines(state)
+                for study_name in state.list_study_names():
+                    _clear_vacant_baselines(state.select_study(study_name))
 
 
 def _clear_vacant_baselines(state: State) -> None:

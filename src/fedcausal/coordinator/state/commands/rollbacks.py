@@ -7,8 +7,10 @@ from fedcausal.coordinator.state.commands import searches
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import Rollback, State
 from fedcausal.coordinator.state.restoration import install_admin, start_generation, suspend_tokens
+from fedcausal.coordinator.state.studies import edit_study
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
+from fedcausal.protocol.study_names import DEFAULT_STUDY, qualify_search_id, split_search_id
 
 _REUSED_ID_ERROR = "the search's id was in use before a restore or rollback; submit it again under a new id"
 
@@ -29,8 +31,13 @@ class RecordWitnessReport(Command, frozen=True):
         if self.position and self.position.generation >= state.log.generation:
             self._record_position(state, self.position)
         events = log_history.select_lost_events(state, self.events)
-        for search_id in dict.fromkeys(event.search_id for event in events):
-            self._retire_search_id(state, search_id)
+        for qualified_id in dict.fromkeys(event.search_id for event in events):
+            study_name, search_id = split_search_id(qualified_id)
+            if study_name not in state.list_study_names():
+                # The study is lost too. `CreateStudy` takes the id from here.
+                study_name, search_id = DEFAULT_STUDY, qualified_id
+            with edit_study(state, study_name) as view:
+                self._retire_search_id(view, search_id)
 
     def _record_position(self, state: State, position: LogPosition) -> None:
         history = state.log
@@ -44,13 +51,14 @@ class RecordWitnessReport(Command, frozen=True):
 
     def _retire_search_id(self, state: State, search_id: str) -> None:
         search, rollback = state.searches.get(search_id), state.log.rollback
+        qualified_id = qualify_search_id(state.study_name, search_id)
         if search and search.is_active:
             searches.FailSearch(search_id, _REUSED_ID_ERROR).apply(state)
         elif search and search.publication:
-            _append_once(state.log.ambiguous_search_ids.setdefault(search_id, []), self.witness)
+            _append_once(state.log.ambiguous_search_ids.setdefault(qualified_id, []), self.witness)
         _append_once(state.retired_search_ids, search_id)
         if rollback:
-            _append_once(rollback.lost_search_ids, search_id)
+            _append_once(rollback.lost_search_ids, qualified_id)
 
 
 class AcceptRollback(Command, frozen=True):

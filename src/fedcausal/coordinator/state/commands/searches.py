@@ -35,6 +35,7 @@ from fedcausal.coordinator.state.records import (
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import ExcludedSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.study_names import qualify_search_id
 
 MAX_ACTIVE_SEARCH_COUNT = 100
 MAX_SCHEDULE_COUNT = 100
@@ -240,7 +241,7 @@ class PublishGraph(Command, frozen=True):
         segment_count = len(state.rosters[self.roster_version].test_segments)
         search.publication = Publication(self.graph_digest, segment_count, baseline_sites, state.verifier)
         search.status = replace(search.status, progress=self.progress)
-        state.unsealed_searches.add(self.search_id)
+        state.unsealed_searches.add(qualify_search_id(state.study_name, self.search_id))
         _finish_search(state, search, "published")
 
 
@@ -281,7 +282,7 @@ class DeleteSearch(Command, frozen=True):
         if state.format_version >= 7:
             state.first_official_thresholds = find_first_official_thresholds(state)
         del state.searches[self.search_id]
-        state.unsealed_searches.discard(self.search_id)
+        state.unsealed_searches.discard(qualify_search_id(state.study_name, self.search_id))
         if search.publication and state.format_version >= 7:
             state.retired_search_ids.append(self.search_id)
 

@@ -149,7 +149,9 @@ class AppendLedgerEntry(Command, frozen=True):
         site.ledger_segments.append(self.segment)
         site.ledger_head_digest, site.spent_rho = self.entry_digest, self.spent_rho
         for cohort_id, rho in self.cohort_charges.items():
-            _find_spending(state, site, cohort_id).spent_rho += rho
+            holders = (study.sites[self.site] for study in state.studies.values() if self.site in study.sites)
+            holder = next((item for item in holders if cohort_id in item.cohorts), site)
+            _find_spending(state, holder, cohort_id).spent_rho += rho
         for cohort_id, rho in self.row_level_charges.items():
             if state.format_version > 1:
                 spending = _find_spending(state, site, cohort_id)

@@ -19,6 +19,12 @@ export function getGraphPath(searchId, resource) {
   return `v1/graphs/${encodeURIComponent(searchId)}/${resource}`;
 }
 
+// `?study=NAME` selects the tab's study. It is stored, because a sign-in returns without the query string.
+const STUDY_KEY = "fedcausal.study";
+const requestedStudy = new URLSearchParams(location.search).get("study");
+if (requestedStudy !== null) sessionStorage.setItem(STUDY_KEY, encodeURIComponent(requestedStudy));
+const study = sessionStorage.getItem(STUDY_KEY);
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }
@@ -33,6 +39,7 @@ async function fetchBlob(method, path, { token, parameters = {}, body, timeoutMs
   const url = new URL(path, replicas.current.origin);
   url.search = new URLSearchParams(parameters);
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
+  if (study) headers["Fedcausal-Study"] = study;
   const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), replicas.controller.signal]);
   let response, blob;
   try {

@@ -1,37 +1,30 @@
-"""The price of a population, its snapshot index in the ledger, and the limits on all populations."""
+"""The limits on all populations and further studies, and a population's snapshot index in the ledger."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
-from fedcausal.privacy.prices import MAX_EXPORT_FLOOR_SHARE, MIN_EXPORT_RHO, PriceTable
+from fedcausal.privacy.prices import MIN_EXPORT_RHO, PriceTable
 from fedcausal.privacy.reservations import (
-    FLOOR_SHARE_PER_RHO,
-    MAX_STRATA_PER_COUNT,
     Charge,
     Reservation,
     compose_commitments,
+    get_account,
     list_commitments,
 )
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 from fedcausal.protocol.errors import InputError
 
-# The account pays for this many overlapping populations at the default price.
-_DEFAULT_POPULATION_COUNT = 5
-# The strata of one partition fit beside any export of a calendar.
-_MAX_FLOOR_SHARE = (EPOCH_EXPORT_FLOOR_SHARE - MAX_EXPORT_FLOOR_SHARE) / MAX_STRATA_PER_COUNT
 
-
-def get_population_price(table: PriceTable, rho: float | None = None) -> Price:
-    """Disjoint strata pay one rho and two floor shares, so a rho buys half the floor share of an export's."""
-    account_rho = table.limits["studies"]
-    rho = account_rho / _DEFAULT_POPULATION_COUNT if rho is None else rho
-    if not MIN_EXPORT_RHO <= rho <= account_rho:
+def quote_study_price(table: PriceTable, rho: float | None = None) -> Price:
+    """Return `table.get_study_price(rho)`, or raise InputError if the account could never pay it."""
+    price, account_rho = table.get_study_price(rho), table.limits["studies"]
+    if not MIN_EXPORT_RHO <= price.rho <= account_rho:
         raise InputError(
-            f"a population's rho must be from {MIN_EXPORT_RHO:g} to the budget for populations, "
-            f"{account_rho:.7g}, not {rho:g}"
+            f"rho must be from {MIN_EXPORT_RHO:g} to the budget for populations and further studies, "
+            f"{account_rho:.7g}, not {price.rho:g}"
         )
-    return Price(rho, min(FLOOR_SHARE_PER_RHO * rho / MAX_STRATA_PER_COUNT, _MAX_FLOOR_SHARE))
+    return price
 
 
 def choose_population_index(reservation: Reservation, charges: Iterable[Charge], unused_index: int) -> int:
@@ -53,16 +46,19 @@ def choose_population_index(reservation: Reservation, charges: Iterable[Charge],
 def find_exceeded_limit(table: PriceTable, charges: Sequence[Charge], active: Sequence[Reservation]) -> str:
     """Describe the limit that the last of `active` would exceed, or return the empty text.
 
-    Every reservation counts with its whole price, so a population that has begun can answer all rounds.
+    Every reservation counts with its whole price, so an export that has begun can answer all rounds.
     """
     commitments, epoch = list_commitments(charges, active), active[-1].epoch
-    rho = compose_commitments({key: price for key, price in commitments.items() if key.selection}).rho
-    floor_share = compose_commitments(
-        {key: price for key, price in commitments.items() if key.epoch == epoch}
-    ).floor_share
+    own = {key: price for key, price in commitments.items() if get_account(key) == "studies"}
+    default_floor_share, own_floor_share = (
+        compose_commitments({key: commitments[key] for key in keys if key.epoch == epoch}).floor_share
+        for keys in (commitments.keys() - own.keys(), own.keys())
+    )
+    rho = compose_commitments(own).rho
+    floor_share = own_floor_share + max(default_floor_share, table.default_floor_share)
     if rho / ROUNDING_FACTOR > table.limits["studies"]:
         return (
-            f"the rho of all populations would reach {rho:.4g}, and the limit is "
+            f"the rho of all populations and further studies would reach {rho:.4g}, and the limit is "
             f"{table.limits['studies']:.4g}; a higher --lifetime-rho raises it"
         )
     if floor_share / ROUNDING_FACTOR > EPOCH_EXPORT_FLOOR_SHARE:

@@ -1,0 +1,58 @@
+"""Creates and repairs the directory of a further study."""
+
+from contextlib import closing, suppress
+from pathlib import Path
+
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.study_names import DEFAULT_STUDY
+from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.enrolment import read_remaining_history
+from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.storage.checkpoint import Checkpoint, write_checkpoint
+from fedcausal.site.storage.directory import SiteDirectory, append_command
+
+_COORDINATOR_TIMEOUT = 30.0
+
+
+def join_study(site_directory: Path, study_name: str) -> SiteDirectory:
+    """Return the directory for a steward's command. A new one needs the coordinator to confirm the study."""
+    site = SiteDirectory(site_directory).site
+    if study_name == DEFAULT_STUDY:
+        return site
+    if (directory := site.select_study(study_name)).config_path.exists():
+        # A withdrawal must work on a full disk.
+        with suppress(OSError):
+            prepare_study_directory(directory)
+        return directory
+    site.read_credential()
+    with closing(CoordinatorLink(site.credential_path, _COORDINATOR_TIMEOUT, study_name)) as link:
+        if link.get_study().dictionary.study_name != study_name:
+            raise InputError(
+                f"the replicas run a release without studies, so study {study_name!r} is unknown"
+            )
+    prepare_study_directory(directory)
+    return directory
+
+
+def prepare_study_directory(directory: SiteDirectory) -> None:
+    """Restore its history from the checkpoints, and make it follow the site's cluster and checkpoint."""
+    site_config = directory.site.read_config()
+    for path in (directory.path.parent, directory.path):
+        path.mkdir(mode=0o700, exist_ok=True)
+    with directory.hold_lock("config"):
+        history = read_remaining_history(directory, site_config.site_name)
+        checkpoint_path = (
+            site_config.checkpoint_path and f"{site_config.checkpoint_path}.{directory.study_name}"
+        )
+        if checkpoint_path:
+            history = directory.merge_checkpoint(history, Path(checkpoint_path))
+        history = directory.complete_history(history, directory.list_withdrawal_markers())
+        if history.config.cluster_fingerprint != (fingerprint := site_config.cluster_fingerprint):
+            # Another cluster's study of the same name needs its own approval.
+            command = commands.MoveCluster if history.config.cluster_fingerprint else commands.Enrol
+            history = append_command(history, command(fingerprint, 0))
+        if checkpoint_path and history.config.checkpoint_path != checkpoint_path:
+            history = append_command(history, commands.MoveCheckpoint(checkpoint_path))
+        if checkpoint_path and not Path(checkpoint_path).exists():
+            write_checkpoint(Path(checkpoint_path), Checkpoint())
+        directory.write_history(history)
