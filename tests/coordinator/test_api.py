@@ -6,9 +6,8 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedcausal.api import audit, population_endpoints, sign_in, webhooks
+from fedcausal.api import audit, population_endpoints, sign_in, study_endpoints, webhooks
 from fedcausal.api import endpoints as api
-from fedcausal.api import study_endpoints
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.evidence.verification.verifier import verify_bundle

@@ -20,7 +20,7 @@ export function getGraphPath(searchId, resource) {
 }
 
 // `?study=NAME` selects the tab's study. It is stored, because a sign-in returns without the query string.
-const STUDY_KEY = "fedcausal.study";
+const STUDY_KEY = "fedcausal-study";
 const requestedStudy = new URLSearchParams(location.search).get("study");
 if (requestedStudy !== null) sessionStorage.setItem(STUDY_KEY, encodeURIComponent(requestedStudy));
 const study = sessionStorage.getItem(STUDY_KEY);
