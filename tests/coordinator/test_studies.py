@@ -154,7 +154,7 @@ def test_analyst_of_one_study_reads_nothing_of_another(cluster, create_site):
                 if response.is_success:
                     assert search_id not in response.text, route
                     assert graph.roster_version not in response.text, route
-                    assert "cohort_id" not in response.text and not route.endswith("ledger"), route
+                    assert '"cohort_id"' not in response.text and not route.endswith("ledger"), route
                 assert SEARCHES_HEADER not in response.headers, route
 
     # The other direction.

@@ -308,6 +308,11 @@ def print_decisions(history: "History") -> None:
         print_line("The site is withdrawn.")
 
 
+def _describe_snapshot(entry: "EntrySummary") -> str:
+    parts = [str(entry.snapshot_index) if entry.study == DEFAULT_STUDY else f"study {entry.study}"]
+    return ", ".join([*parts, *([f"population {entry.population}"] if entry.population else [])])
+
+
 def _describe_requester(entry: "EntrySummary") -> tuple[str, str]:
     if requester := entry.requester:
         return f"{requester.kind} {requester.request_id}", requester.submitted_by
@@ -333,7 +338,7 @@ def print_ledger(report: "LedgerReport", is_detailed: bool = False) -> None:
                 (
                     entry.sequence_number,
                     format_time(entry.created_at),
-                    entry.snapshot_index,
+                    _describe_snapshot(entry),
                     entry.cohort_id[:8],
                     ", ".join(f"{count} {name}" for name, count in entry.answer_counts.items()),
                     f"{entry.rho:.4g}",

@@ -13,6 +13,7 @@ from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.log_position import LogPosition
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.service.replicated_ledger import (
     CONFIRMATION_REMEDY,
@@ -41,6 +42,9 @@ class EntrySummary(msgspec.Struct, frozen=True):
     spent_rho: float
     # None if the site charged for its own offer, or if it or the coordinator ran a release before 0.9.0.
     requester: Requester | None = None
+    study: str = DEFAULT_STUDY
+    # Its name. Empty for all records of the export.
+    population: str = ""
 
 
 class LedgerReport(msgspec.Struct, frozen=True):
@@ -119,6 +123,7 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
     for signed_entry in _read_all_entries(directory, chain, warnings):
         entry = chain.verify_successor(signed_entry)
         chain.add_entry(signed_entry, entry)
+        selection = entry.reservation and entry.reservation.selection
         summaries.append(
             EntrySummary(
                 sequence_number=entry.sequence_number,
@@ -129,6 +134,8 @@ def build_ledger_report(site_directory: Path) -> LedgerReport:
                 rho=math.fsum(charge.rho for charge in entry.charges),
                 spent_rho=chain.get_spending().rho,
                 requester=entry.requester or None,
+                study=entry.reservation.study if entry.reservation else DEFAULT_STUDY,
+                population=selection.population.name if selection else "",
             )
         )
     spending, options = chain.get_spending(), config.approval.options if config.approval else BudgetOptions()

@@ -136,9 +136,8 @@ def test_studies_and_their_clones_never_exceed_the_one_budget(seed):
             elif action == 2:
                 study.add_patients(30_000)
             elif action == 3 and len(studies) < 7:
-                studies.append(
-                    copy.deepcopy(study, {id(charges): charges, id(study.default_study): study.default_study})
-                )
+                shared = (charges, study.default_study, study.cohort_patients)
+                studies.append(copy.deepcopy(study, {id(item): item for item in shared}))
             for cohort in study.send_offer().cohorts if action > 3 else ():
                 get_refusal_reason(study, cohort.cohort_id, "fit", f"fit {step}", 0.3)
                 for name in generator.sample(QUERY_ROUNDS, 5):

@@ -23,7 +23,7 @@ from fedcausal.protocol.dictionary_file import BINARY_LEVELS, is_valid_name
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
-from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, split_search_id
+from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, check_study_name, split_search_id
 from fedcausal.transport.credentials import verify_authority_signature
 
 logger = logging.getLogger(__name__)
@@ -173,7 +173,11 @@ async def invite_identity(context: Context, request: api.InviteRequest) -> None:
         _require_format_9(context.state)
     name = context.path["name"]
     context.audit.detail = f"role={request.role} lifetime={request.lifetime:.0f}"
-    context.audit.record_study(study_name := context.headers.get(STUDY_HEADER) or DEFAULT_STUDY)
+    # A replica of the previous release would ignore an unknown study, so the command must not name one.
+    study_name = context.state.select_study(
+        check_study_name(context.headers.get(STUDY_HEADER) or DEFAULT_STUDY)
+    ).study_name
+    context.audit.record_study(study_name)
     await context.commit(
         commands.InviteIdentity(name, request.role, request.token_hash, request.lifetime, study_name)
     )

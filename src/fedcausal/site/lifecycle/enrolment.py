@@ -100,9 +100,14 @@ def get_default_approval(site_directory: Path) -> Approval:
     """Return the current approval or, before the first, the defaults for the first cohort's variables.
 
     A column that a later export adds is therefore not released until the steward approves it.
+    A further study withholds its evidence if the default study does.
     """
     directory = SiteDirectory(site_directory)
-    return directory.read_config().approval or Approval(list_frozen_variables(directory))
+    shared = directory.site.read_config().approval
+    allows_evidence = shared is None or shared.allows_evidence_bundles
+    return directory.read_config().approval or Approval(
+        list_frozen_variables(directory), allows_evidence_bundles=allows_evidence
+    )
 
 
 def list_frozen_variables(directory: SiteDirectory) -> tuple[str, ...]:
