@@ -27,10 +27,14 @@ TESTED_PAGES = {
     # By test_omop_walkthrough.py.
     "docs/omop.md",
     "docs/operators.md",
+    # By tests/system/test_populations.py.
+    "docs/populations.md",
     "docs/search.md",
     "docs/security.md",
     "docs/simulation.md",
     "docs/stewards.md",
+    # By tests/system/test_studies.py.
+    "docs/studies.md",
     "docs/tutorial.md",
 }
 DICTIONARY = """name,type,levels,lower,upper

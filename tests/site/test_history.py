@@ -57,7 +57,7 @@ def create_history(*labels):
 
 
 def test_every_field_that_the_steward_decides_is_in_one_section():
-    names = ["site_name", "dictionary_digests", "advanced_on", "has_pending_decision"]
+    names = ["site_name", "study_name", "dictionary_digests", "advanced_on", "has_pending_decision"]
     names += [*itertools.chain(*SECTION_FIELDS.values())]
     assert sorted(names) == sorted(SiteConfig.__struct_fields__)
 

@@ -15,6 +15,7 @@ from fedcausal.site.lifecycle.snapshots import take_snapshot
 from testbed.coordinator_cluster import wait_until
 from tests.support import drug_study
 from tests.support.deployment import Deployment
+from tests.support.manual import Terminal
 from tests.support.site_harness import Site
 from tests.support.system_studies import run_fedcausal
 
@@ -135,7 +136,17 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     assert TITLE in effect["title"]
     assert effect["combined"]["estimate"] == pytest.approx(0.75, abs=0.1)
     client.download_results("first", results)
-    assert TITLE in " ".join(run_fedcausal("verify", results).stdout.split())
+    replacements = {
+        "older_women": "older_diabetics",
+        "female = 1 and age >= 65": DEFINITION,
+        "age,diabetes": "age",
+        "approve site": "approve " + str(deployment.cluster.sites["site0"].directory),
+    }
+    with Terminal(tmp_path, replacements) as terminal:
+        terminal.run_command(f"export FEDCAUSAL_CREDENTIAL={deployment.cluster.get_credential_path()}")
+        assert f"in population {TITLE} follows from" in " ".join(
+            terminal.run_page("docs/populations.md").split()
+        )
 
     # The graph of all records has a plan of its own, and no population.
     official = client.run_search()

@@ -18,6 +18,7 @@ from fedcausal.site.storage.directory import SiteDirectory
 from testbed.coordinator_cluster import TIMEOUT, wait_until
 from tests.support import drug_study
 from tests.support.deployment import Deployment
+from tests.support.manual import Terminal
 from tests.support.site_harness import Site
 from tests.support.system_studies import list_charges, run_fedcausal
 
@@ -116,7 +117,16 @@ def test_two_studies_share_one_budget_under_faults(deployment, renal_directory, 
         Client(deployment.cluster.read_credential(), study="renal").get_graph()
     with pytest.raises(NotFoundError):
         alice.decide_tests(graph.roster_version, [])
-    assert "creatinine" in read_output("graph", "show", "--study", "renal", *admin)
+    replacements = {
+        "north south alice": "site0 site1 analyst",
+        "bob": "carol",
+        "admin.json": str(deployment.admin_path),
+        " site renal.csv": f" {nodes['site0'].directory} renal/sites/site0.parquet",
+        "approve site": f"approve {nodes['site0'].directory}",
+    }
+    with Terminal(tmp_path, replacements) as terminal:
+        terminal.run_command(f"export FEDCAUSAL_CREDENTIAL={deployment.cluster.get_credential_path()}")
+        assert f"Roster {graph.roster_version}" in terminal.run_page("docs/studies.md")
 
     # A restore keeps both studies, and running sites confirm their ledger in both.
     deployment.run_operator_command("backup", tmp_path / "backup")
