@@ -10,6 +10,8 @@ from fedcausal.client import Client
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.privacy.ledger import read_chain
 from fedcausal.privacy.reservations import compose_charges
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import PLAN_ROUNDS, SUMMARY_ROUNDS
 from fedcausal.protocol.errors import AuthorizationError, NotFoundError
 from fedcausal.simulation.local_study import open_study
 from fedcausal.site.lifecycle.enrolment import enrol_site
@@ -66,6 +68,15 @@ def read_charges(node):
     return read_chain(directory.ledger_path, node.name, directory.read_keys().signing_key).charges
 
 
+def sum_planned_rhos(client, site_name):
+    """A round of the plan can be without a query."""
+    roster = client.get_roster(client.get_graph().document.roster_version)
+    ((cohort,),) = (site.cohorts for site in roster.sites if site.name == site_name)
+    plan_rounds = [name for name, item in zip(PLAN_ROUNDS, roster.plan.rounds, strict=True) if item.has_query]
+    names = ("schedule", *SUMMARY_ROUNDS, *plan_rounds)
+    return sum(get_round_price(cohort.noise_plan.price, name, 10).rho for name in names)
+
+
 def list_states(client):
     return [site.state for site in client.list_sites()]
 
@@ -110,7 +121,8 @@ def test_two_studies_share_one_budget_under_faults(deployment, renal_directory, 
     for node, *statuses in zip(nodes.values(), alice.list_sites(), bob.list_sites(), strict=True):
         charges, keys = read_charges(node), list_charges(node.directory)
         assert len(keys) == len(set(keys))
-        assert compose_charges(charges).rho == pytest.approx(0.125 + 0.03, rel=0.01)
+        expected_rho = sum(sum_planned_rhos(client, node.name) for client in (alice, bob))
+        assert 0.125 < compose_charges(charges).rho == pytest.approx(expected_rho, abs=1e-6)
         assert [item.spent_rho for item in statuses] == pytest.approx([compose_charges(charges).rho] * 2)
 
     with pytest.raises(AuthorizationError, match="belongs to no study 'renal'"):
