@@ -70,7 +70,7 @@ def read_charges(node):
 
 def sum_planned_rhos(client, site_name):
     """A round of the plan can be without a query."""
-    roster = client.get_roster(client.get_graph().document.roster_version)
+    roster = client.get_roster()
     ((cohort,),) = (site.cohorts for site in roster.sites if site.name == site_name)
     plan_rounds = [name for name, item in zip(PLAN_ROUNDS, roster.plan.rounds, strict=True) if item.has_query]
     names = ("schedule", *SUMMARY_ROUNDS, *plan_rounds)
