@@ -1,6 +1,13 @@
 # Privacy review of 0.9.0
 
-An independent review read each release that is new since 0.8.0 against its argument. It found no sensitivity that is too small, no missing count gate and no error in the composition of rho. It found two leaks outside the budget.
+An independent review read each release that is new since 0.8.0 against its argument. It found no sensitivity that is too small and no missing count gate. It found one error in the composition of rho, and two leaks outside the budget.
+Of further studies, it read only the prices, the snapshot indices and the authorization.
+
+## A population could share the index of another study's export
+
+Each further study takes its snapshot indices from a range that the CRC-32 of its name selects, and the coordinator chooses the names. With two equal checksums, an export is refused an index that is already charged, but a population was not.
+It then counted as disjoint from the other study's export, so the ledger omitted its rho of 0.03. That needed the steward to approve both studies, and one of them to replace an export before its first charge.
+A population now skips every charged index. An export that meets a charged index is still refused, which delays that study and releases nothing.
 
 ## Tables of two rounds went below the noise floor
 

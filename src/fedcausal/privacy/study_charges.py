@@ -40,6 +40,9 @@ def choose_population_index(reservation: Reservation, charges: Iterable[Charge],
         for index, others in reservations.items()
         if all(_is_same_release(reservation, other) or _is_disjoint(reservation, other) for other in others)
     ]
+    # `unused_index` follows one study's charges, and another study can have the same range of indices.
+    while unused_index in reservations:
+        unused_index += 1
     return min(shared_indices)[1] if shared_indices else unused_index
 
 
