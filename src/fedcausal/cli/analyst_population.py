@@ -7,6 +7,7 @@ import typer
 
 from fedcausal.cli.analyst_options import WHERE_HELP, CredentialOption, JsonOption
 from fedcausal.cli.analyst_output import format_time, print_json, print_line, print_table
+from fedcausal.protocol.study_names import get_selected_study
 
 if TYPE_CHECKING:
     from fedcausal.api.population_endpoints import PopulationStatus
@@ -27,7 +28,8 @@ def define_population(
     if as_json:
         return print_json(status)
     print_line(f"Defined population {status.population.format_title()}")
-    print_line(f"Each steward approves it with `fedcausal site approve SITE --population {name}`.")
+    options = f"--population {name}" + (f" --study {study}" if (study := get_selected_study()) else "")
+    print_line(f"Each steward approves it with `fedcausal site approve SITE {options}`.")
 
 
 @population_app.command("list")

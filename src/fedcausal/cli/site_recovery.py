@@ -95,8 +95,8 @@ def recover_site(
             f"option; confirm or change it with `fedcausal site approve {site_directory}`"
         )
     if review.causes:
-        raise InputError(f"{review.causes[0]}. Run `fedcausal site confirm-spending {site_directory}`")
-    print_line(f"The site is up to date. Unless it is running: fedcausal site serve {site_directory}")
+        raise InputError(f"{review.causes[0]}. Run `fedcausal site confirm-spending {directory.site.path}`")
+    print_line(f"The site is up to date. Unless it is running: fedcausal site serve {directory.site.path}")
 
 
 def _discard_conflicting_snapshot(directory: "SiteDirectory", is_confirmed: bool) -> None:
