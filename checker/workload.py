@@ -4,6 +4,7 @@ import itertools
 import math
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
@@ -138,7 +139,9 @@ class Workload:
         self._executor.shutdown()
 
     def submit_search(self, analyst: Analyst, search_id: str, settings: Json) -> None:
-        settings = {"site_timeout": self._site_timeout} | settings
+        # A third of the searches have the default rule for failed sites, which the earlier release lacks.
+        if self._plan.earlier_python or zlib.crc32(f"{self._plan.seed} {search_id}".encode()) % 3:
+            settings = {"site_timeout": self._site_timeout} | settings
         is_official = settings.get("kind", "official") == "official"
         # The earlier release refuses this field. Without it, a search with new settings is exploratory.
         if is_official and not self._plan.earlier_python:

@@ -32,7 +32,8 @@ def wait_until(get_value, timeout=TIMEOUT):
 
 
 class Cluster:
-    def __init__(self, directory, dictionary, replica_count=1):
+    def __init__(self, directory, dictionary, replica_count=1, site_timeout=300.0):
+        """A scripted site sends no heartbeats, so searches get `site_timeout` by default."""
         self.directory = directory
         self.nodes = {}
         self._stack = contextlib.ExitStack()
@@ -41,6 +42,8 @@ class Cluster:
         self._loop = asyncio.new_event_loop()
         self.addresses = [self.reserve_address() for _ in range(replica_count)]
         self.layout = setup.init_cluster(directory, dictionary, self.addresses, site_names=[])
+        if site_timeout:
+            setup.set_default_site_timeout(self.layout, site_timeout)
         self.admin = self.connect(read_credential(self.layout.get_credential_path("admin")))
         self.analyst = self.connect(read_credential(self.layout.get_credential_path("analyst")))
         context = create_client_context(self.admin.credential.authority_pem)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from fnmatch import fnmatchcase
 
 import numpy as np
 
@@ -51,6 +52,8 @@ def _may_have_lost_variables(
     if not (match := re.match(r"no available site holds (\w+(, \w+)*)\.", status["pause_reason"] or "")):
         return False
     names = set(match[1].split(", "))
+    if _select_required_names(status["settings"], names) != names:
+        return False
     for site in set(observations.plan.eligible_sites) - _list_absent_sites(status):
         columns = exports.read_columns(observations.directory.get_export_path(site))
         value_counts = [np.count_nonzero(~np.isnan(columns[name])) for name in names & columns.keys()]
@@ -103,10 +106,11 @@ def _is_certain_quorum(
         sizes[site] += exports.count_records(directory.get_addition_paths(site)[0])
     total_count = sum(sizes[site] if site in kept else max(sizes.values()) for site in submitted)
     kept_names = {name for site in kept for name in exports.read_columns(paths[site])}
+    offered_names = {name for path in paths.values() for name in exports.read_columns(path)}
     return (
         len(kept) >= quorum["site_fraction"] * len(submitted)
         and kept_count >= (quorum["record_fraction"] + _RECORD_FRACTION_TOLERANCE) * total_count
-        and all(exports.read_columns(path).keys() <= kept_names for path in paths.values())
+        and not _select_required_names(settings, offered_names - kept_names)
     )
 
 
@@ -152,9 +156,16 @@ def _find_quorum_failure(
         for site in graph["sites"]
         for name in exports.read_columns(observations.directory.get_export_path(site))
     }
-    if lost_names := lost_names & set(graph["settings"]["variables"] or lost_names):
-        return f"variables {sorted(lost_names)} are lost"
-    return None
+    lost_names &= set(graph["settings"]["variables"] or lost_names)
+    if required_names := _select_required_names(graph["settings"], lost_names):
+        return f"required variables {sorted(required_names)} are lost"
+    lost_names -= {name for site in graph["excluded_sites"] for name in site.get("lost_variables", ())}
+    return f"variables {sorted(lost_names)} are lost, and the graph does not say so" if lost_names else None
+
+
+def _select_required_names(settings: Json, names: set[str]) -> set[str]:
+    patterns = settings["quorum"].get("required_variables", ())
+    return {name for name in names if any(fnmatchcase(name, pattern) for pattern in patterns)}
 
 
 def _list_faulted_nodes(observations: Observations, kind: str) -> set[str]:

@@ -13,6 +13,8 @@ from testbed.coordinator_cluster import wait_until
 from testbed.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_roster_life_cycle import start_sites
 
+ALL_VARIABLES = ("*",)
+
 
 @pytest.fixture(autouse=True)
 def retry_refusals_soon(monkeypatch):
@@ -54,7 +56,7 @@ def test_constant_column_does_not_replace_a_lost_variable(cluster, create_site, 
     start_sites(sites)
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     replace_cohorts_and_fail(sites[1], *sites[1].tables[:kept_count], create_table(2))
-    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1)}
+    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1, ALL_VARIABLES)}
     status = cluster.wait_for_state(cluster.submit_search(**settings), "paused")
     assert status.pause_reason.startswith(f"no available site holds {names[0]}.")
     graph = cluster.wait_for_graph(cluster.submit_search(**settings, variables=names[1:]))
@@ -66,7 +68,7 @@ def test_site_that_lost_its_approval_still_counts_with_its_variables(cluster, cr
     start_sites(sites)
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     sites[1].send_offer("not_approved")
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES))
     reason = cluster.wait_for_state(search_id, "paused").pause_reason
     assert reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
     sites[1].send_offer()
@@ -76,7 +78,7 @@ def test_site_that_lost_its_approval_still_counts_with_its_variables(cluster, cr
 def test_unusable_column_stays_unusable_after_a_refresh_until_an_answer_shows_otherwise(cluster, create_site):
     sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
     start_sites(sites)
-    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1)}
+    settings = {"max_depth": 0, "quorum": Quorum(0.5, 0.1, ALL_VARIABLES)}
 
     def lacks_variable(graph):
         return any("No evidence" in note and DICTIONARY.names[0] in note for note in graph.notes)
@@ -102,7 +104,9 @@ def test_constant_column_does_not_replace_that_of_an_unanswered_cohort(
     if has_earlier_snapshot:
         cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     replace_cohorts_and_fail(sites[1], create_table(2))
-    status = cluster.wait_for_state(cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1)), "paused")
+    status = cluster.wait_for_state(
+        cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES)), "paused"
+    )
     assert status.pause_reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")
 
 
@@ -135,7 +139,7 @@ def test_site_that_stays_unconfirmed_after_a_restore_counts_with_its_offer(clust
     sites[1].stop()
     # As `mark_restored` leaves it.
     cluster.nodes["replica-1"].store.state.sites[sites[1].name].is_offer_unconfirmed = True
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1), site_timeout=3)
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES), site_timeout=3)
     expected_reason = f"no available site holds {DICTIONARY.names[0]}."
     wait_until(lambda: cluster.wait_for_state(search_id, "paused").pause_reason.startswith(expected_reason))
 
@@ -152,22 +156,16 @@ def test_missing_site_counts_as_in_its_last_roster_after_that_search_is_archived
 
 
 @pytest.mark.parametrize(
-    "reason",
-    [
-        "over_budget",
-        pytest.param(
-            "site_error",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only its answer can show that a column is empty"
-            ),
-        ),
-    ],
+    ("reason", "required_variables"),
+    [("over_budget", ALL_VARIABLES), ("over_budget", ()), ("site_error", ())],
 )
-def test_column_that_is_constant_everywhere_pauses_no_search(cluster, create_site, reason):
+def test_column_that_is_constant_everywhere_pauses_no_search(
+    cluster, create_site, reason, required_variables
+):
     sites = [create_site(create_table_with_constant(seed)) for seed in range(2)]
     sites[1].choose_action = lambda batch: reason
     start_sites(sites)
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, required_variables))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == "published"
 
@@ -180,7 +178,7 @@ def test_unanswered_addition_does_not_make_a_constant_column_count_as_lost(clust
     site.choose_action = lambda batch: "site_error"
     site.set_tables(*site.tables, create_table_with_constant(2))
     site.send_offer()
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == "published"
 
@@ -194,7 +192,7 @@ def test_column_that_only_a_missing_site_has_counts_unless_its_answer_shows_it_c
     start_sites([create_site(create_table(0, variable_names=DICTIONARY.names[1:])), holder])
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     replace_cohorts_and_fail(holder, *holder.tables, create_holder_table(2))
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     assert cluster.get_status(search_id).state == expected_state
 
@@ -205,7 +203,7 @@ def test_constant_column_does_not_replace_one_that_a_remaining_site_has_lost(clu
     cluster.wait_for_graph(cluster.submit_search(max_depth=0))
     choose_action = sites[0].choose_action
     replace_cohorts_and_fail(sites[0], create_table_with_constant(2))
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(1.0, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(1.0, 0.1, ALL_VARIABLES))
     assert cluster.wait_for_state(search_id, "paused").pause_reason.startswith("1 of 2 sites")
     sites[1].set_tables(create_table_with_constant(3))
     sites[1].send_offer()
@@ -231,7 +229,7 @@ def test_variable_that_is_offered_after_the_submission_makes_up_for_no_loss(
     for site in (holder, last):
         site.choose_action = lambda batch: "site_error"
     start_sites(sites)
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.6, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.6, 0.1, ALL_VARIABLES))
     assert cluster.wait_for_state(search_id, "paused").pause_reason.startswith("1 of 3 sites")
     if is_new_site:
         create_site(create_table(3)).start()
@@ -258,7 +256,7 @@ def test_variable_that_only_a_replaced_cohort_measured_counts_as_lost(cluster, c
     site.choose_action = lambda batch: "site_error"
     site.set_tables(*([] if is_refreshed else [first]), create_table(2, 20_000))
     site.send_offer()
-    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1))
+    search_id = cluster.submit_search(max_depth=0, quorum=Quorum(0.5, 0.1, ALL_VARIABLES))
     wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
     reason = cluster.get_status(search_id).pause_reason
     assert reason and reason.startswith(f"no available site holds {DICTIONARY.names[0]}.")

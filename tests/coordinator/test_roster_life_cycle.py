@@ -152,8 +152,17 @@ def test_loss_of_a_variable_pauses_only_searches_that_use_it(cluster, create_sit
     ]
     sites[0].choose_action = lambda batch: "over_budget"
     start_sites(sites)
-    assert lost_name in cluster.wait_for_state(cluster.submit_search(), "paused").pause_reason
-    check_graph(cluster, cluster.submit_search(variables=shared_names), sites, {sites[0].name: "over_budget"})
+    quorum, exclusions = Quorum(required_variables=(lost_name,)), {sites[0].name: "over_budget"}
+    assert lost_name in cluster.wait_for_state(cluster.submit_search(quorum=quorum), "paused").pause_reason
+    graph = check_graph(
+        cluster, cluster.submit_search(variables=shared_names, quorum=quorum), sites, exclusions
+    )
+    assert not any(site.lost_variables for site in graph.excluded_sites)
+
+    search_id = cluster.submit_search(quorum=Quorum(required_variables=shared_names))
+    graph = check_graph(cluster, search_id, sites, exclusions)
+    assert {site.name: site.lost_variables for site in graph.excluded_sites}[sites[0].name] == (lost_name,)
+    assert any(f"lost {lost_name!r}" in note and sites[0].name in note for note in graph.notes)
 
 
 def test_small_sites_do_not_count_against_the_quorum(cluster, create_site):

@@ -7,6 +7,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fedcausal.coordinator.sites.dispatch import PROGRESS_TIMEOUT, RESTART_GRACE_PERIOD
 from fedcausal.ingest.mapping.mapping_file import read_mapping
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.settings import SearchSettings
@@ -117,9 +118,13 @@ def test_documented_defaults():
     for option, value in {
         "alpha": defaults.thresholds.alpha,
         "min-effect": defaults.thresholds.min_effect,
-        "site-timeout": defaults.site_timeout,
     }.items():
         assert f"| `--{option}` | {value:g} |" in read_page("docs/analysts.md")
+    assert not defaults.site_timeout
+    assert (
+        f"offline for {RESTART_GRACE_PERIOD:g} s, or connected without progress for {PROGRESS_TIMEOUT:g} s"
+        in read_page("docs/analysts.md")
+    )
     assert defaults.max_depth is None
     assert f"| `--max-depth` | {MAX_GIVEN_COUNT} |" in read_page("docs/analysts.md")
 

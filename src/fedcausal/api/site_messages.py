@@ -448,6 +448,8 @@ class WorkPoll(msgspec.Struct, frozen=True):
     boot_id: Annotated[str, Meta(max_length=64)] = ""
     # As in OrderedOffer. With another digest than the stored one, the poll gets `needs_offer` and no work.
     history_digest: Annotated[str, Meta(max_length=64)] | None = None
+    # Shows only that the site is connected, while it is too busy to poll. The update is empty.
+    is_heartbeat: bool = False
 
 
 class WorkBatch(msgspec.Struct, frozen=True):

@@ -55,7 +55,10 @@ def build_settings(
         Path | None, _declare_setting("Background knowledge: Tetrad text, or a .json file.", "--knowledge")
     ] = None,
     site_timeout: Annotated[
-        float | None, _declare_setting("Seconds to wait for a silent site before excluding it or pausing.")
+        float | None, _declare_setting("Seconds to wait for a site without progress, even if it is offline.")
+    ] = None,
+    required_variables: Annotated[
+        str | None, _declare_setting("Pause rather than lose one of these, separated by commas; * for all.")
     ] = None,
     exploratory: Annotated[
         bool, _declare_setting("Do not replace the official graph.", "--exploratory")
@@ -83,6 +86,7 @@ def build_settings(
         "variables": None if variables is None else split_names(variables),
         "knowledge": knowledge_file and _read_knowledge(knowledge_file),
         "site_timeout": site_timeout,
+        "required_variables": None if required_variables is None else split_names(required_variables),
         "population": None if population is None else check_population_name(population),
         "kind": "stored_only" if stored_only else "exploratory" if exploratory else None,
     }

@@ -207,7 +207,7 @@ def cluster_up_command(
     if study_directory:
         _check_outside_sites(study_directory, directory)
     with (
-        create_local_cluster(study, seed, directory, thread_count=threads)
+        create_local_cluster(study, seed, directory, thread_count=threads, awaits_sites=False)
         if study and not any(directory.glob("*"))
         else contextlib.nullcontext(LocalCluster(directory.resolve(), study, seed, threads)) as cluster,
         cluster,

@@ -77,7 +77,7 @@ class Maintenance:
         changes = {
             name: is_online
             for name, site in self._store.state.sites.items()
-            if (is_online := self._site_service.queues[name].is_online(now)) != site.is_online
+            if (is_online := self._site_service.queues[name].is_connected(now)) != site.is_online
             and (is_online or may_be_offline)
         }
         if changes:

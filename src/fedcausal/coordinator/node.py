@@ -61,6 +61,7 @@ class Node:
         self._key_pair = key_pair
         self.position_signer = PositionSigner(key_pair)
         self.services = Services(self.store, thread_count, create_bundle_key(self.authority_pem, key_pair))
+        self.services.default_site_timeout = self.settings.site_timeout or None
         self.web_listener = web_listener
         # By replica id. Those of the peers are from their last health report.
         self.web_urls = {self.settings.replica_id: web_listener.url} if web_listener else {}

@@ -64,6 +64,8 @@ class Services:
         self.store = store
         # Becomes the cluster's key if this replica commits the first roster.
         self.proposed_bundle_key = proposed_bundle_key
+        # See `ReplicaSettings.site_timeout`.
+        self.default_site_timeout: float | None = None
         self.ledgers = Ledgers(store)
         self.answer_index = AnswerIndex(store)
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -66,6 +66,8 @@ class ReplicaSettings(msgspec.Struct, frozen=True):
     # Replica id to "host:port". They are used until the log provides the current members.
     peer_addresses: dict[str, str]
     format_version: int = CONFIGURATION_FORMAT_VERSION
+    # For searches that set none. With it, no brief outage changes the sources of a query plan.
+    site_timeout: Annotated[float, msgspec.Meta(gt=0)] | msgspec.UnsetType = msgspec.UNSET
 
     def build_log_config(self, directory: Path, bind_host: str | None = None) -> ReplicaConfig:
         return ReplicaConfig(
@@ -117,6 +119,12 @@ def read_authority(cluster_directory: Path) -> Authority:
 
 def read_replica_settings(replica_directory: Path) -> ReplicaSettings:
     return _read_configuration(replica_directory / SETTINGS_FILE_NAME, ReplicaSettings)
+
+
+def set_default_site_timeout(layout: ClusterLayout, site_timeout: float) -> None:
+    for directory in layout.replica_directories.values():
+        settings = replace(read_replica_settings(directory), site_timeout=site_timeout)
+        write_atomically(directory / SETTINGS_FILE_NAME, msgspec.json.format(msgspec.json.encode(settings)))
 
 
 def list_recorded_urls(cluster_directory: Path) -> set[str]:

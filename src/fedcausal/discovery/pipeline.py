@@ -73,7 +73,12 @@ def build_graph(
         separated=result.separated,
         never_observed=result.never_observed,
         conflicts=result.conflicts,
-        notes=(*_describe_inputs(roster, site_records), *inspector.load_engine().notes, *result.notes),
+        notes=(
+            *_describe_inputs(roster, site_records),
+            *_describe_lost_variables(excluded_sites),
+            *inspector.load_engine().notes,
+            *result.notes,
+        ),
         test_count=result.test_count,
         consistent_graphs=result.consistent_graphs,
         site_records=site_records,
@@ -99,7 +104,24 @@ def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
             f"The query plan was also derived from the answers of {', '.join(map(repr, names))}. Those "
             "helped to order the variables and to choose the regressions, and are in no test."
         )
+    source_names = [
+        {site.name for site in item.sources} for item in (roster.plan.rounds if roster.plan else ())
+    ]
+    if names := [site.name for site in sites if not all(site.name in item for item in source_names)]:
+        notes.append(
+            f"The query plan was wholly or partly derived without {', '.join(map(repr, names))}. Those "
+            "answered it later, and are in the tests."
+        )
     return notes
+
+
+def _describe_lost_variables(excluded_sites: Sequence[ExcludedSite]) -> list[str]:
+    return [
+        f"The graph lost {', '.join(map(repr, site.lost_variables))}, which the excluded site {site.name!r} "
+        "offers and no other site of the graph measures."
+        for site in sorted(excluded_sites, key=lambda site: site.name)
+        if site.lost_variables
+    ]
 
 
 def _attach_weakest_tests(

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, match_knowledge_name
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 
 # The limit of `graph.enumeration`, which is not imported here because it loads numba.
@@ -41,4 +41,7 @@ def check_settings(settings: SearchSettings, dictionary: Dictionary) -> None:
             f"algorithm 'iod' takes at most {MAX_IOD_VARIABLE_COUNT} variables, not {variable_count}: "
             "select fewer variables, or use algorithm 'fci'"
         )
+    for name in settings.quorum.required_variables or ():
+        if not match_knowledge_name(name, dictionary.names):
+            raise InputError(f"quorum.required_variables names {name!r}, which is not in the dictionary")
     IndexedKnowledge(settings.knowledge, dictionary)

@@ -168,3 +168,5 @@ class ExcludedSite(msgspec.Struct, frozen=True):
     # Such as too_few_records, timeout, over_budget, withdrawn, snapshot_changed or not_approved.
     reason: str
     detail: str = ""
+    # Variables of the search that this site offers, and that no site of the roster measures.
+    lost_variables: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET

@@ -48,10 +48,16 @@ class Thresholds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Quorum(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Measured against the roster as submitted. No variable of the search may be lost either."""
+    """Measured against the roster as submitted."""
 
     site_fraction: Fraction = 0.8
     record_fraction: Fraction = 0.8
+    # A search pauses rather than lose one of these. Names are matched as in `Knowledge`.
+    required_variables: tuple[str, ...] | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        names = tuple(sorted(set(self.required_variables or ())))
+        msgspec.structs.force_setattr(self, "required_variables", names or UNSET)
 
 
 class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,7 +73,8 @@ class SearchSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     kind: SettingsKind = "official"
     quorum: Quorum = Quorum()
     # Seconds without progress from a site that owes answers, before it is excluded or the run pauses.
-    site_timeout: Annotated[float, Meta(gt=0)] = 300.0
+    # If unset, a search continues without a disconnected site, and excludes it after a grace period.
+    site_timeout: Annotated[float, Meta(gt=0)] | UnsetType = UNSET
     # Restricts the search to a defined population. Such a search is never official.
     population: PopulationName | UnsetType = UNSET
 
@@ -89,11 +96,14 @@ def _convert_array(value: Any) -> object:
 
 
 def override_settings(settings: SearchSettings, **overrides: object) -> SearchSettings:
-    """Return validated settings. A keyword names a field of `SearchSettings` or of `Thresholds`."""
+    """Return validated settings. A keyword names a field of `SearchSettings`, `Thresholds` or `Quorum`."""
     try:
         fields = msgspec.to_builtins(settings)
         for name, value in msgspec.to_builtins(overrides, enc_hook=_convert_array).items():
-            (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
+            if name in Quorum.__struct_fields__:
+                fields["quorum"][name] = value
+            else:
+                (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
         return msgspec.convert(fields, SearchSettings)
     except (msgspec.ValidationError, TypeError) as error:
         raise InputError(f"invalid search settings: {error}") from error

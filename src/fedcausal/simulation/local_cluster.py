@@ -17,7 +17,8 @@ import httpx
 import msgspec
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
+from fedcausal.coordinator.setup import ReplicaAddress, init_cluster, set_default_site_timeout
+from fedcausal.coordinator.sites.dispatch import PROGRESS_TIMEOUT
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
@@ -172,8 +173,12 @@ def create_local_cluster(
     directory: Path | None = None,
     replica_count: int = 3,
     thread_count: int | None = None,
+    awaits_sites: bool = True,
 ) -> Iterator[LocalCluster]:
-    """Initialize a cluster on free ports, not started yet. Without `directory`, its state is temporary."""
+    """Initialize a cluster on free ports, not started yet. Without `directory`, its state is temporary.
+
+    With `awaits_sites`, no plan is derived without a disconnected site, so `seed` determines the graph.
+    """
     with contextlib.ExitStack() as stack:
         if directory is None:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
@@ -181,7 +186,9 @@ def create_local_cluster(
         addresses = [
             ReplicaAddress(_HOST, reserve_port(stack), reserve_port(stack)) for _ in range(replica_count)
         ]
-        init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
+        layout = init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
+        if awaits_sites:
+            set_default_site_timeout(layout, PROGRESS_TIMEOUT)
         yield LocalCluster(directory.resolve(), study, seed, thread_count)
 
 

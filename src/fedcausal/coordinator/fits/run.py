@@ -75,7 +75,8 @@ class FitSupervisor:
         fit = decode_fit(await self._store.log.read_segment(record.digest))
         keys = fit.rounds[-1].list_keys(fit.plan)
         requester = Requester("fit", fit.plan.fit_id, record.status.submitted_by)
-        failures = await self._collect_answers(fit, keys, record.site_timeout, requester)
+        site_timeout = record.site_timeout or self._services.default_site_timeout
+        failures = await self._collect_answers(fit, keys, site_timeout, requester)
         absent_sites = sorted(item.name for item in failures if item.reason not in _FINAL_REASONS)
         if len(absent_sites) > MAX_ABSENT_SITE_SHARE * len(fit.plan.site_names):
             detail = f"waiting for {join_some_names(absent_sites)}"
@@ -87,14 +88,15 @@ class FitSupervisor:
         await self._commit_fit(record, fit, "finished" if fit.result else "running")
 
     async def _collect_answers(
-        self, fit: Fit, keys: Sequence[AnswerKey], timeout: float, requester: Requester
+        self, fit: Fit, keys: Sequence[AnswerKey], timeout: float | None, requester: Requester
     ) -> list[ExcludedSite]:
         expected_sites = set(fit.plan.site_names)
         if len(fit.rounds) > 1 and not fit.rounds[-1].is_last:
             expected_sites = {key.site for key in fit.rounds[-2].list_answered_keys(fit.plan)}
+        absent_site_timeout = min(timeout or _ABSENT_SITE_TIMEOUT, _ABSENT_SITE_TIMEOUT)
         collectors = {
             is_expected: AnswerCollector(self._store, self._site_service, site_timeout, requester)
-            for is_expected, site_timeout in ((True, timeout), (False, min(timeout, _ABSENT_SITE_TIMEOUT)))
+            for is_expected, site_timeout in ((True, timeout), (False, absent_site_timeout))
         }
         try:
             async with asyncio.TaskGroup() as group:

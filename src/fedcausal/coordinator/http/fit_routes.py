@@ -92,5 +92,5 @@ def _build_record(context: Context, graph: messages.GraphReference, fit: Fit, co
         digest=compute_digest(content),
         roster_digest=graph.roster.digest,
         cohort_ids=cohort_ids,
-        site_timeout=context.state.get_search(graph.search_id).status.settings.site_timeout,
+        site_timeout=context.state.get_search(graph.search_id).status.settings.site_timeout or None,
     )

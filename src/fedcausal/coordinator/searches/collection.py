@@ -10,7 +10,14 @@ from enum import Enum
 import msgspec
 
 from fedcausal.api.site_messages import Requester
-from fedcausal.coordinator.sites.dispatch import OFFLINE_TIMEOUT, START_GRACE_PERIOD, Batch, EncodedQueries
+from fedcausal.coordinator.sites.dispatch import (
+    OFFLINE_TIMEOUT,
+    PROGRESS_TIMEOUT,
+    RESTART_GRACE_PERIOD,
+    START_GRACE_PERIOD,
+    Batch,
+    EncodedQueries,
+)
 from fedcausal.coordinator.sites.exclusions import find_departure
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.state.store import Store
@@ -38,14 +45,26 @@ async def wait_for_next_check(check_started_at: float) -> None:
     await asyncio.sleep(min(max(0.02, 10 * (time.monotonic() - check_started_at)), 0.5))
 
 
+def describe_disconnected_site(name: str) -> ExcludedSite:
+    """This exclusion is provisional until the site is lost. A new leader recognizes it by its detail."""
+    detail = f"the site lost its connection during the search; the grace period is {RESTART_GRACE_PERIOD:g} s"
+    return ExcludedSite(name, "timeout", detail)
+
+
 class AnswerCollector:
     """A failure is not final: a site that answers late becomes ready again."""
 
-    def __init__(self, store: Store, service: SiteService, site_timeout: float, requester: Requester) -> None:
+    def __init__(
+        self, store: Store, service: SiteService, site_timeout: float | None, requester: Requester
+    ) -> None:
+        """Without `site_timeout`, a site's connection decides too, and not only its progress."""
         self._requester = requester
         self._store = store
         self._service = service
-        self.site_timeout = site_timeout
+        self.queues = service.queues
+        self.site_timeout, self._uses_connection = site_timeout or PROGRESS_TIMEOUT, site_timeout is None
+        # The sites that are not excluded provisionally. A fit cannot take a site back, so it awaits all.
+        self.awaited_names = set() if requester.kind == "search" else set(store.state.sites)
         self._demands: dict[str, dict[DemandKey, _Demand]] = defaultdict(dict)
 
     def get_time(self) -> float:
@@ -97,13 +116,20 @@ class AnswerCollector:
         return self.check_timeout(site, min(demand.requested_at for demand in owed), "made no progress")
 
     def check_timeout(self, site: str, waiting_since: float, description: str) -> Readiness | ExcludedSite:
-        if not self._service.queues[site].check_overdue(waiting_since, self.site_timeout, self.get_time()):
+        queue, now = self.queues[site], self.get_time()
+        if self._uses_connection and queue.is_lost(now):
+            return ExcludedSite(site, "timeout", f"the site was offline for over {RESTART_GRACE_PERIOD:g} s")
+        if self._uses_connection and queue.is_disconnected(now) and site not in self.awaited_names:
+            return describe_disconnected_site(site)
+        if not queue.check_overdue(waiting_since, self.site_timeout, now):
             return Readiness.PENDING
         return ExcludedSite(site, "timeout", f"the site {description} for {self.site_timeout:g} s")
 
     def wait_for_contact(self, exclusion: ExcludedSite, waiting_since: float) -> Readiness | ExcludedSite:
         """Return `exclusion` unless the site may be starting, and about to replace its offer."""
         queue, now = self._service.queues[exclusion.name], self.get_time()
+        if self._uses_connection and queue.is_lost(now):
+            return exclusion
         timeout = min(self.site_timeout, START_GRACE_PERIOD)
         has_waited = now - waiting_since >= min(timeout, OFFLINE_TIMEOUT)
         if (queue.is_online(now) and has_waited) or queue.check_overdue(waiting_since, timeout, now):

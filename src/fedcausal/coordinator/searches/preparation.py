@@ -4,10 +4,12 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
+from fedcausal.coordinator.searches.grace_period import GracePeriod, SiteReturnedError
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.searches.quorum_check import QuorumCheck
@@ -70,24 +72,32 @@ class Preparation:
             plan, is_paused = assessment.roster.plan, self._status.state == "paused"
             assert plan is not None
             phase = "pause" if is_paused else "site_answers" if plan.rounds else "site_summaries"
-            self._tracker.update_progress(phase=phase, depth=None, pending_sites=tuple(assessment.pending))
+            grace_period = GracePeriod(self._collector, assessment.excluded)
+            pending_sites = tuple(sorted(assessment.pending + grace_period.site_names))
+            self._tracker.update_progress(phase=phase, depth=None, pending_sites=pending_sites)
             if not assessment.pending:
                 if failure := await self._find_quorum_failure(assessment, is_complete(plan)):
                     resume_at = None
-                    await pause_search(failure, self._list_unavailable_sites(assessment))
+                    if not grace_period.site_names:
+                        await pause_search(failure, self._list_unavailable_sites(assessment))
                     await asyncio.sleep(_RETRY_INTERVAL)
                     continue
                 now = self._collector.get_time()
                 resume_at = resume_at or now + min(_RESUME_DELAY, self._collector.site_timeout)
                 if not (is_paused and _has_late_site(assessment)) or now >= resume_at:
                     if is_complete(plan):
-                        return assessment
+                        excluded = await self._quorum.attach_lost_variables(
+                            assessment.roster, assessment.excluded
+                        )
+                        return replace(assessment, excluded=excluded)
                     if is_paused:
                         await self._writer.commit(ResumeSearch(self._search_id))
                     self._tracker.update_progress(phase="planning")
-                    await self._planner.derive_round(
+                    derivation = self._planner.derive_round(
                         assessment.roster, assessment.plans_digest, self._population_name
                     )
+                    with suppress(SiteReturnedError):
+                        await grace_period.run_unless_returned(derivation)
                     continue
             await wait_for_next_check(check_started_at)
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, match_knowledge_name
 
 _MAX_LISTED_NAME_COUNT = 10
 # Counts are noisy, and noise must not decide whether four of five equal sites are a quorum. At the default
@@ -52,9 +52,17 @@ def find_quorum_failure(
         )
 
     lost_names = _unite_variables(submitted).difference(*find_kept_variables(submitted, remaining).values())
-    if settings.variables is not None:
-        lost_names &= set(settings.variables)
-    return describe_lost_variables(lost_names)
+    return describe_lost_variables(select_required_names(lost_names, settings))
+
+
+def select_required_names(names: set[str], settings: SearchSettings) -> set[str]:
+    """Return those of `names` without which a search with `settings` pauses."""
+    candidates = list(names if settings.variables is None else names.intersection(settings.variables))
+    return {
+        candidates[index]
+        for pattern in settings.quorum.required_variables or ()
+        for index in match_knowledge_name(pattern, candidates)
+    }
 
 
 def find_kept_variables(

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fedcausal.api.site_messages import Offer
 from fedcausal.coordinator.searches.quorum import (
     SiteShare,
@@ -10,6 +12,7 @@ from fedcausal.coordinator.searches.quorum import (
     describe_lost_variables,
     find_kept_variables,
     find_quorum_failure,
+    select_required_names,
 )
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.state.records import OfferState
@@ -73,13 +76,42 @@ class QuorumCheck:
         for site in kept_sites:
             replaced_names = await self._find_replaced_names(site, offers.get(site.name))
             lost_names |= replaced_names & submitted[site.name].variable_names
-        lost_names.intersection_update(settings.variables or dictionary.names)
+        lost_names = select_required_names(lost_names, settings)
         for site in kept_sites:
             for cohort in site.cohorts:
                 if not lost_names.isdisjoint(cohort.variable_names):
                     measured_names = await self._history.find_measured_names(site.name, [cohort])
                     lost_names -= measured_names & kept_names[site.name]
         return describe_lost_variables(lost_names)
+
+    async def attach_lost_variables(
+        self, roster: Roster, excluded: Sequence[ExcludedSite]
+    ) -> list[ExcludedSite]:
+        """Add to each exclusion the variables that its site may measure, and that `roster` does not.
+
+        A variable is listed only at its first such site, which bounds the size of the roster's command.
+        """
+        search, dictionary = self._store.state.get_search(self._search_id), roster.dictionary
+        names_by_site = {
+            site.name: await self._find_measured_names(
+                site.name, search.baseline[site.name] or self._get_unconfirmed_offer(site.name)
+            )
+            for site in excluded
+            if site.name in search.baseline
+        }
+        lost_names = set[str]().union(*names_by_site.values()).intersection(dictionary.names)
+        lost_names.intersection_update(search.status.settings.variables or dictionary.names)
+        lost_names.difference_update(dictionary.population.constant_names if dictionary.population else ())
+        for site in sorted(roster.sites, key=lambda site: -site.noisy_record_count):
+            for cohort in site.cohorts:
+                if not lost_names.isdisjoint(cohort.variable_names):
+                    lost_names -= await self._history.find_measured_names(site.name, [cohort])
+        exclusions = []
+        for exclusion in excluded:
+            names = lost_names.intersection(names_by_site.get(exclusion.name, ()))
+            lost_names -= names
+            exclusions.append(replace(exclusion, lost_variables=tuple(sorted(names))) if names else exclusion)
+        return exclusions
 
     async def _read_official_shares(self) -> dict[str, SiteShare]:
         """These stand in for an empty roster as submitted, of which any one site would be a quorum."""

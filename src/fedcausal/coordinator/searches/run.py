@@ -14,6 +14,7 @@ from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.searches.enrolment import Assessment, describe_changing_site
+from fedcausal.coordinator.searches.grace_period import GracePeriod, SiteReturnedError
 from fedcausal.coordinator.searches.pauses import describe_pause
 from fedcausal.coordinator.searches.planning import Planner, describe_plan_inputs, find_cohort_ranges
 from fedcausal.coordinator.searches.preparation import Preparation
@@ -64,7 +65,8 @@ class SearchRun:
             f"{status.submitted_by}, set by {scheduled_by}" if scheduled_by else status.submitted_by
         )
         requester = Requester("search", search_id, submitted_by)
-        self._collector = AnswerCollector(self._store, site_service, status.settings.site_timeout, requester)
+        site_timeout = status.settings.site_timeout or services.default_site_timeout
+        self._collector = AnswerCollector(self._store, site_service, site_timeout, requester)
         self._tracker = ProgressTracker(writer, search_id)
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
         self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
@@ -103,6 +105,9 @@ class SearchRun:
                 await self._commit_roster(await self._preparation.prepare_roster(self.pause_search))
             else:
                 await self._search_roster(roster, compute_slots)
+        except SiteReturnedError as error:
+            self._log_event("search will use a new roster", cause=str(error))
+            self._needs_new_roster = True
         except SitesChangedError as error:
             self._restart_search(error.names)
         except InvalidAnswerError as error:
@@ -115,17 +120,24 @@ class SearchRun:
     async def _search_roster(self, roster: Roster, compute_slots: asyncio.Semaphore) -> None:
         self._tracker.update_progress(phase="queue", depth=None, pending_sites=())
         verifier_build = start_verifier_build()
-        async with compute_slots:
-            graph = await SearchAttempt(
-                self._services, self._writer, self._tracker, self._status
-            ).compute_graph()
+        grace_period = GracePeriod(self._collector, self._status.excluded_sites)
+        graph = await grace_period.run_unless_returned(self._compute_graph(compute_slots))
         if graph is None:
             return
         content = await asyncio.to_thread(encode_pack, [graph])
         await record_verifier(self._writer, await verifier_build)
+        if grace_period.site_names:
+            self._tracker.update_progress(phase="site_answers", pending_sites=tuple(grace_period.site_names))
+            await grace_period.wait_for_expiry()
         async with self._site_service.lock_offers(self._status.sites):
             await check_consent(self._store, roster)
             await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))
+
+    async def _compute_graph(self, compute_slots: asyncio.Semaphore) -> bytes | None:
+        async with compute_slots:
+            return await SearchAttempt(
+                self._services, self._writer, self._tracker, self._status
+            ).compute_graph()
 
     def _restart_search(self, site_names: Sequence[str]) -> None:
         """Prepare a new roster because of `site_names`. No site can cause that without end."""

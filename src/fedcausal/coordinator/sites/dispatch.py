@@ -21,7 +21,11 @@ from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 
 # A site that has not polled for this many seconds is offline.
 OFFLINE_TIMEOUT = 5.0
-# A site that was already silent when a wait began gets at least this many seconds, in case it is starting.
+# Without an explicit site_timeout, a site is lost after this many seconds without a connection.
+RESTART_GRACE_PERIOD = 20.0
+# Without an explicit site_timeout, a connected site gets this many seconds to make progress.
+PROGRESS_TIMEOUT = 300.0
+# With a site_timeout, a site that was already silent when a wait began gets at least this many seconds.
 START_GRACE_PERIOD = 30.0
 # A refused batch is issued again after this many seconds, or when the site's offer changes.
 REFUSAL_RETRY_INTERVAL = 30.0
@@ -59,8 +63,11 @@ def split_queries(cohort_id: str, queries: EncodedQueries) -> Iterator[tuple[str
 class SiteQueue:
     """No I/O. `now` is a monotonic time in seconds."""
 
-    def __init__(self, now: float) -> None:
-        self.last_poll_at = float("-inf")
+    def __init__(self, now: float, silent_since: float | None = None) -> None:
+        """`silent_since` applies until the site's first contact, and defaults to `now`."""
+        self.last_poll_at = self._last_contact_at = float("-inf")
+        self._silent_since = now if silent_since is None else silent_since
+        self._first_silent_at = min(self._silent_since, now)
         self.last_progress_at = float("-inf")
         self._created_at = now
         self._batches: dict[str, Batch] = {}
@@ -71,10 +78,10 @@ class SiteQueue:
         self._timed_out_at = float("inf")
 
     def check_overdue(self, waiting_since: float, timeout: float, now: float) -> bool:
-        """Return whether a wait has timed out. Silence that this leader saw before the wait counts too."""
+        """Return whether a wait has timed out. Silence before the wait counts too."""
         start = waiting_since
         if not self.is_online(now):
-            start = min(start, max(self.last_poll_at, self._created_at))
+            start = min(start, max(self.last_poll_at, self._first_silent_at))
         grace_period = OFFLINE_TIMEOUT if self._timed_out_at <= waiting_since else START_GRACE_PERIOD
         progress_at = min(self.last_progress_at, max(waiting_since, self._renewed_at) + MAX_PROGRESS_DURATION)
         if now < max(max(start, progress_at) + timeout, waiting_since + min(timeout, grace_period)):
@@ -85,6 +92,21 @@ class SiteQueue:
 
     def is_online(self, now: float) -> bool:
         return now - self.last_poll_at < OFFLINE_TIMEOUT
+
+    def is_connected(self, now: float) -> bool:
+        """Unlike `is_online`, this holds also for a site that is too busy to poll, and sends heartbeats."""
+        return now - self._last_contact_at < OFFLINE_TIMEOUT
+
+    def is_disconnected(self, now: float) -> bool:
+        """A site that has yet to find a new leader is neither connected nor disconnected."""
+        return now - self._silent_since >= OFFLINE_TIMEOUT
+
+    def is_lost(self, now: float) -> bool:
+        """A site may have restarted during the election, so it first gets time to find this leader."""
+        return now - self._silent_since >= RESTART_GRACE_PERIOD and now - self._created_at >= OFFLINE_TIMEOUT
+
+    def record_contact(self, now: float) -> None:
+        self._last_contact_at = self._silent_since = now
 
     def add_batch(self, batch: Batch) -> Batch:
         """Return the batch to wait for, which searches with the same queries share."""
@@ -99,6 +121,7 @@ class SiteQueue:
             del self._batches[batch.batch_id]
 
     def record_poll(self, poll: WorkPoll, now: float) -> None:
+        self.record_contact(now)
         if poll.boot_id and poll.boot_id == self._boot_id and poll.progress_count < self._progress_count:
             # The site abandoned this poll, and its successor has arrived first.
             return
@@ -123,6 +146,7 @@ class SiteQueue:
 
     def record_upload_progress(self, now: float) -> None:
         """An upload can fill the link and delay the site's polls, so it counts as a poll too."""
+        self.record_contact(now)
         self.last_progress_at = self.last_poll_at = now
 
     def record_answers(self, cohort_id: str, query_ids: Collection[str], now: float) -> None:

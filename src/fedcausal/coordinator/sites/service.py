@@ -46,7 +46,7 @@ from fedcausal.coordinator.state.commands.sites import (
     RecordTooFewRecords,
     get_cohort,
 )
-from fedcausal.coordinator.state.records import HistoryState, OfferState
+from fedcausal.coordinator.state.records import HistoryState, OfferState, SiteState
 from fedcausal.coordinator.state.store import ChangeSignal, Writer
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
@@ -70,6 +70,8 @@ _REPLAY_GRACE_PERIOD = 60.0
 # site's next poll, so polls are short at the start of a term.
 _SHORT_POLL_PERIOD = 3.0
 _SHORT_POLL_DURATION = 0.2
+# Seconds that a site which was online at the previous leader may take to connect, beyond OFFLINE_TIMEOUT.
+_RECONNECTION_DURATION = 2.0
 # Apart from the default executor, so that signature checks never delay the log's disk writes.
 _VERIFICATION_EXECUTOR = ThreadPoolExecutor(max_workers=8, thread_name_prefix="verification")
 
@@ -88,6 +90,10 @@ class SiteService:
     ) -> None:
         self.clock = RunningClock()
         self.queues: dict[str, SiteQueue] = defaultdict(lambda: SiteQueue(self.clock.get_time()))
+        self.queues.update(
+            (name, _inherit_queue(site, self.clock.get_time()))
+            for name, site in writer.store.state.sites.items()
+        )
         self.uploads = Uploads()
         self._quota = quota
         self._writer, self._store = writer, writer.store
@@ -201,6 +207,9 @@ class SiteService:
             raise AuthorizationError(
                 f"site {site!r} must send an offer under its current token before it polls"
             )
+        self.queues[site].record_contact(self.clock.get_time())
+        if poll.is_heartbeat:
+            return WorkUpdate()
         if self._is_behind_history(site, poll):
             return WorkUpdate(needs_offer=True)
         now = self.clock.get_time()
@@ -282,6 +291,13 @@ class SiteService:
         except QuotaError as error:
             self.queues[site].record_exceeded_quota(str(error), self.clock.get_time())
             raise
+
+
+def _inherit_queue(site: SiteState, now: float) -> SiteQueue:
+    """The log has the time at which an earlier leader found the site offline, so its silence continues."""
+    if site.is_online or site.presence_changed_at is None:
+        return SiteQueue(now, now + _RECONNECTION_DURATION)
+    return SiteQueue(now, now - OFFLINE_TIMEOUT - max(time.time() - site.presence_changed_at, 0))
 
 
 def _is_restricted(offer: Offer, stored: Offer) -> bool:

@@ -251,7 +251,7 @@ class FitRecord(msgspec.Struct, frozen=True):
     roster_digest: str
     # By site.
     cohort_ids: dict[str, list[str]]
-    site_timeout: float
+    site_timeout: float | None
     # The part of `status.share` that the ended rounds took.
     spent_share: float = 0.0
 

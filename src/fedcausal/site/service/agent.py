@@ -1,4 +1,4 @@
-"""The running site: three threads that poll for work, compute and charge answers, and upload them."""
+"""The running site: threads that poll for work, compute and charge answers, and upload them."""
 
 import logging
 import queue
@@ -39,6 +39,9 @@ from fedcausal.site.service.held_batches import HeldBatches
 from fedcausal.site.service.offer_publisher import OfferPublisher
 
 _RETRY_DELAY = 0.2
+# Heartbeats start this many seconds after the last poll, and are this far apart.
+_HEARTBEAT_DELAY = 1.5 * POLL_DURATION
+_HEARTBEAT_INTERVAL = 0.5
 _REJECTION_DELAY = 2.0
 _RETRIED_ERRORS = (UnavailableError, AuthorizationError, NotFoundError)
 # Without a batch, the computing thread looks for a new cohort to prepare at this interval, in seconds.
@@ -84,6 +87,7 @@ class SiteAgent:
         )
         self._upload_slots = threading.Semaphore(_MAX_PENDING_UPLOAD_COUNT)
         self._progress_count = 0
+        self._polled_at = time.monotonic()
         self._boot_id = secrets.token_hex(8)
         self._failure: BaseException | None = None
 
@@ -92,7 +96,12 @@ class SiteAgent:
 
         A thread still busy after `stop_timeout` seconds is abandoned, which is as safe as a crash.
         """
-        loops = (self._poll_continuously, self._compute_continuously, self._upload_continuously)
+        loops = (
+            self._poll_continuously,
+            self._compute_continuously,
+            self._upload_continuously,
+            self._send_heartbeats,
+        )
         threads = [threading.Thread(target=self._run_loop, args=(loop,), daemon=True) for loop in loops]
         for thread in threads:
             thread.start()
@@ -145,6 +154,12 @@ class SiteAgent:
         while True:
             self._retry_request(self._poll_once)
 
+    def _send_heartbeats(self) -> None:
+        """Stay connected while the polling thread seals additions, or downloads a batch over a slow link."""
+        while not self._stop_event.wait(_HEARTBEAT_INTERVAL):
+            if time.monotonic() - self._polled_at > _HEARTBEAT_DELAY:
+                self._link.send_heartbeat()
+
     def _poll_once(self) -> None:
         self._progress_count += self._activity.take_progress()
         try:
@@ -154,6 +169,7 @@ class SiteAgent:
                 return
             held_ids, history_digest = self._held_batches.list_ids(), self._publisher.history_digest
             poll = WorkPoll(held_ids, self._progress_count, self._boot_id, history_digest)
+            self._polled_at = time.monotonic()
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
             _logger.error("message_rejected", extra={"cause": str(error)})

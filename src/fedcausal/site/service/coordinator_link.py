@@ -1,4 +1,4 @@
-"""The requests that a site sends. Every request body passes through `_send_message`."""
+"""The requests that a site sends. Every request body but a heartbeat passes through `_send_message`."""
 
 import threading
 from collections.abc import Callable
@@ -170,6 +170,10 @@ class CoordinatorLink:
         return messages.WorkUpdate(
             tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names
         ), refusals
+
+    def send_heartbeat(self) -> None:
+        poll = messages.WorkPoll((), 0, is_heartbeat=True)
+        self._connection.send_heartbeat(messages.encode_message(poll))
 
     def post_submission(
         self, submission: messages.Submission, check_consent: Callable[[], object] = lambda: None

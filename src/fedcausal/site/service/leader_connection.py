@@ -18,6 +18,16 @@ _WATCH_RETRY_DELAY = 1.0
 _MIN_WATCH_INTERVAL = 0.01
 # Abandoned attempts included. Each has a thread, a socket and a part of a response.
 _MAX_ATTEMPT_COUNT = 16
+_HEARTBEAT_TIMEOUT = 3.0
+# RuntimeError is raised once the connection is closed.
+_ATTEMPT_ERRORS = (
+    httpx.TransportError,
+    httpx.InvalidURL,
+    RuntimeError,
+    InputError,
+    UnicodeError,
+    OverflowError,
+)
 
 
 class LeaderConnection(Connection):
@@ -50,6 +60,12 @@ class LeaderConnection(Connection):
     def close(self) -> None:
         self.stop_watching()
         super().close()
+
+    def send_heartbeat(self, content: bytes) -> None:
+        """A failure changes no route, because a download may fill the link. Polls find a new leader."""
+        request = Request("POST", messages.WORK_PATH, _HEARTBEAT_TIMEOUT, content, messages.CONTENT_TYPE)
+        with suppress(*_ATTEMPT_ERRORS):
+            super()._send_attempt(self._route, request)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """A blocking socket call cannot be interrupted, so an abandoned attempt ends in its own thread."""
@@ -102,10 +118,7 @@ class LeaderConnection(Connection):
     def _poll_leader_url(self, url: str, known_url: str) -> str | None:
         """Return None after a failure."""
         request = Request("GET", messages.LEADER_PATH, _WATCH_TIMEOUT, params={"known_url": known_url})
-        # RuntimeError is raised once the connection is closed.
-        with suppress(
-            httpx.TransportError, httpx.InvalidURL, RuntimeError, InputError, UnicodeError, OverflowError
-        ):
+        with suppress(*_ATTEMPT_ERRORS):
             response = super()._send_attempt(Route(url), request)
             if response.status_code == 200:
                 return messages.decode_message(response.content, messages.LeaderReport).url

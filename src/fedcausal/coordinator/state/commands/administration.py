@@ -3,6 +3,9 @@
 from collections import defaultdict
 from typing import ClassVar
 
+from msgspec import UNSET
+from msgspec.structs import replace
+
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.official_settings import adopt_format_1_settings
 from fedcausal.coordinator.state.records import Identity, SiteState, State
@@ -10,6 +13,8 @@ from fedcausal.coordinator.state.write_order import record_refusal
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roles import Role
 from fedcausal.protocol.study_names import DEFAULT_STUDY
+
+_FORMAT_8_SITE_TIMEOUT = 300.0
 
 
 class InviteIdentity(Command, frozen=True):
@@ -166,6 +171,12 @@ class UpgradeFormat(Command, frozen=True):
         if state.format_version < 4 and self.format_version >= 5:
             # Earlier writes are not recorded, so a request from before this entry may be older than any.
             state.writes.last_number = state.writes.forgotten_number = 1
+        if state.format_version < 9 <= self.format_version:
+            for entry in state.schedules.values():
+                # Earlier releases stored their default as if it had been set.
+                if entry.schedule.settings.site_timeout == _FORMAT_8_SITE_TIMEOUT:
+                    settings = replace(entry.schedule.settings, site_timeout=UNSET)
+                    entry.schedule = replace(entry.schedule, settings=settings)
         state.format_version = self.format_version
 
 

@@ -1,0 +1,147 @@
+"""Without a site_timeout, a search continues without a disconnected site, and publishes once it is lost."""
+
+import asyncio
+from threading import Event
+
+import pytest
+
+from fedcausal.api.site_messages import WORK_PATH, WorkPoll
+from fedcausal.coordinator.searches.planning import Planner
+from fedcausal.coordinator.sites import dispatch
+from fedcausal.protocol.settings import Quorum
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, compute_reference
+from tests.coordinator.test_roster_life_cycle import (
+    check_graph,
+    read_roster,
+    script_plan_work,
+    start_sites,
+    wait_for_plan_work,
+)
+
+QUORUM = Quorum(0.6, 0.5)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), DICTIONARY, site_timeout=None) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def disconnect_site(cluster, monkeypatch):
+    """Only the sites given to this function lose their connection, and their grace period never ends."""
+    monkeypatch.setattr(dispatch, "OFFLINE_TIMEOUT", 1000.0)
+    monkeypatch.setattr(dispatch, "RESTART_GRACE_PERIOD", 10_000.0)
+
+    def stop_and_backdate(site, silence=1000):
+        site.stop()
+        service = cluster.nodes["replica-1"].get_leader().site_service
+        queue, silent_since = service.queues[site.name], service.clock.get_time() - silence
+        queue.record_contact(silent_since)
+        queue._created_at = silent_since
+
+    return stop_and_backdate
+
+
+def wait_for_computed_graph(cluster, search_id, absent_sites):
+    def is_waiting():
+        status = cluster.get_status(search_id)
+        progress = status.progress
+        return status.roster_version and (progress.phase, progress.pending_sites) == ("site_answers", names)
+
+    names = tuple(sorted(site.name for site in absent_sites))
+    wait_until(is_waiting)
+    assert cluster.get_status(search_id).progress.test_count
+
+
+def test_deaths_in_different_rounds_share_one_wait(cluster, sites, disconnect_site):
+    sites[0].choose_action = lambda batch: "hold"
+    script_plan_work(sites[1], "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=QUORUM)
+    wait_until(lambda: sites[0].held_batches)
+    disconnect_site(sites[0])
+    wait_for_plan_work(sites[1])
+    disconnect_site(sites[1])
+    wait_for_computed_graph(cluster, search_id, sites[:2])
+    for site in sites[:2]:
+        disconnect_site(site, silence=10_000)
+    check_graph(cluster, search_id, sites, {site.name: "timeout" for site in sites[:2]})
+    assert len(cluster.get_status(search_id).roster_versions) == 1
+
+
+def test_site_that_returns_after_the_search_was_computed_is_in_the_graph(cluster, sites, disconnect_site):
+    start_sites(sites)
+    disconnect_site(sites[0])
+    search_id = cluster.submit_search(quorum=QUORUM)
+    wait_for_computed_graph(cluster, search_id, sites[:1])
+    charge_counts = [site.charge_counts.copy() for site in sites[1:]]
+    sites[0].start()
+    graph = check_graph(cluster, search_id, sites, {})
+    assert charge_counts == [site.charge_counts for site in sites[1:]]
+    assert sites[0].name not in {site.name for site in read_roster(cluster, graph).plan.rounds[0].sources}
+    assert any(f"derived without {sites[0].name!r}" in note for note in graph.notes)
+
+
+def test_site_that_returns_during_a_derivation_is_a_source(cluster, sites, disconnect_site, monkeypatch):
+    is_deriving, derive_round = Event(), Planner.derive_round
+
+    async def block_first_derivation(*arguments):
+        if not is_deriving.is_set():
+            is_deriving.set()
+            await asyncio.Event().wait()
+        await derive_round(*arguments)
+
+    monkeypatch.setattr(Planner, "derive_round", block_first_derivation)
+    start_sites(sites)
+    disconnect_site(sites[0])
+    search_id = cluster.submit_search(quorum=QUORUM)
+    wait_until(is_deriving.is_set)
+    sites[0].start()
+    graph = check_graph(cluster, search_id, sites, {})
+    assert graph == compute_reference(sites, graph)
+
+
+def test_search_pauses_only_once_the_grace_period_has_ended(cluster, sites, disconnect_site):
+    start_sites(sites)
+    for site in sites[:2]:
+        disconnect_site(site)
+    search_id, names = cluster.submit_search(), tuple(sorted(site.name for site in sites[:2]))
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == names)
+    assert cluster.get_status(search_id).state == "running"
+    for site in sites[:2]:
+        disconnect_site(site, silence=10_000)
+    assert "3 of 5 sites" in cluster.wait_for_state(search_id, "paused").pause_reason
+
+
+def test_site_that_was_lost_before_the_submission_delays_only_a_search_with_a_timeout(
+    cluster, sites, disconnect_site
+):
+    start_sites(sites)
+    disconnect_site(sites[0], silence=10_000)
+    waiting_id = cluster.submit_search(quorum=QUORUM, site_timeout=86400, kind="exploratory")
+    check_graph(cluster, cluster.submit_search(quorum=QUORUM), sites, {sites[0].name: "timeout"})
+    assert cluster.get_status(waiting_id).roster_version is None
+    sites[0].start()
+    check_graph(cluster, waiting_id, sites, {})
+
+
+def test_heartbeat_keeps_a_site_connected(cluster, create_site, disconnect_site):
+    disconnect_site(site := create_site().start())
+    service = cluster.nodes["replica-1"].get_leader().site_service
+    assert service.queues[site.name].is_disconnected(service.clock.get_time())
+    site.send_message("POST", WORK_PATH, WorkPoll((), 0, is_heartbeat=True))
+    assert service.queues[site.name].is_connected(service.clock.get_time())
+
+
+def test_silence_continues_at_a_new_leader():
+    queue = dispatch.SiteQueue(now=1000, silent_since=990)
+    assert queue.is_disconnected(1000) and not queue.is_lost(1009) and queue.is_lost(1010)
+    assert not queue.check_overdue(waiting_since=1000, timeout=300, now=1289)
+    assert queue.check_overdue(waiting_since=1000, timeout=300, now=1290)
+
+
+def test_site_that_restarted_during_an_election_gets_time_to_connect():
+    queue = dispatch.SiteQueue(now=1000, silent_since=0)
+    assert not queue.is_lost(1004) and queue.is_lost(1005)
