@@ -28,6 +28,7 @@ class Impairment(msgspec.Struct, frozen=True):
     # In each direction; 0 is unlimited.
     link_bytes_per_second: int = 0
     # Nothing passes between this replica and the others. Sites and analysts still reach it.
+    # A partitioned site reaches no replica.
     is_partitioned: bool = False
     is_cut_off_from_sites: bool = False
     clock_offset: float = 0.0

@@ -95,7 +95,7 @@ class _Relay:
         def is_blocked() -> bool:
             if is_between_replicas:
                 return any(get_impairment(name).is_partitioned for name in names)
-            return get_impairment(names[1]).is_cut_off_from_sites
+            return get_impairment(names[0]).is_partitioned or get_impairment(names[1]).is_cut_off_from_sites
 
         async def read_chunks() -> None:
             with contextlib.suppress(OSError):

@@ -1,16 +1,18 @@
 """Without a site_timeout, a search continues without a disconnected site, and publishes once it is lost."""
 
 import asyncio
+import time
 from threading import Event
 
 import pytest
 
 from fedcausal.api.site_messages import WORK_PATH, WorkPoll
+from fedcausal.coordinator.duties import DUTY_INTERVAL
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.sites import dispatch
 from fedcausal.protocol.settings import Quorum
 from testbed.coordinator_cluster import Cluster, wait_until
-from testbed.scripted_site import DICTIONARY, compute_reference
+from testbed.scripted_site import DICTIONARY, compute_reference, create_table
 from tests.coordinator.test_roster_life_cycle import (
     check_graph,
     read_roster,
@@ -125,6 +127,30 @@ def test_site_that_was_lost_before_the_submission_delays_only_a_search_with_a_ti
     assert cluster.get_status(waiting_id).roster_version is None
     sites[0].start()
     check_graph(cluster, waiting_id, sites, {})
+
+
+@pytest.mark.parametrize("has_new_export", [False, True])
+def test_site_that_returns_after_the_publication_answers_what_it_missed(
+    cluster, sites, disconnect_site, has_new_export
+):
+    start_sites(sites)
+    disconnect_site(sites[0], silence=10_000)
+    first = check_graph(cluster, cluster.submit_search(quorum=QUORUM), sites, {sites[0].name: "timeout"})
+    # The leader's duty must see the graph before the offer changes.
+    time.sleep(2 * DUTY_INTERVAL)
+    if has_new_export:
+        sites[0].set_tables(create_table(7))
+        sites[0].start()
+        time.sleep(2 * DUTY_INTERVAL)
+        assert not sites[0].charge_counts
+        return
+    sites[0].start()
+    wait_until(
+        lambda: len(sites[0].charge_counts) == len(sites[1].charge_counts) and not sites[0].held_batches
+    )
+    sites[0].choose_action = lambda batch: "site_error"
+    second = check_graph(cluster, cluster.submit_search(quorum=QUORUM), sites, {})
+    assert read_roster(cluster, second).plan == read_roster(cluster, first).plan
 
 
 def test_heartbeat_keeps_a_site_connected(cluster, create_site, disconnect_site):

@@ -7,6 +7,7 @@ from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
 from fedcausal.coordinator.fits.run import FitSupervisor
 from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.notifications.notifier import Notifier
+from fedcausal.coordinator.searches.catch_up import CatchUp
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.searches.run import SearchRun
 from fedcausal.coordinator.services import Services
@@ -60,6 +61,7 @@ class Leader:
             maintenance.compact_state,
             self.site_service.discard_idle_uploads,
             self._supervise_searches,
+            CatchUp(services, self.site_service, self._planner).request_missed_answers,
             FitSupervisor(services, self.writer, self.site_service).supervise_fits,
         )
         self._tasks = [asyncio.create_task(repeat_duty(duty)) for duty in duties]

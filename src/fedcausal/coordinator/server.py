@@ -22,6 +22,7 @@ from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.listener import accept_connections
 from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.searches.plan_standby import follow_derivations
 from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication.certificates import REFRESH_SECONDS, CertificateFiles
@@ -114,6 +115,7 @@ async def serve_replica(
                 node.store.log.wait_until_stopped(),
                 repeat_duty(node.services.keep_spare_worker),
                 repeat_duty(node.services.follow_searches, node.has_remote_leader),
+                repeat_duty(follow_derivations, node.services, node.has_remote_leader),
                 repeat_duty(node.services.preload_official_graphs),
             )
         ]

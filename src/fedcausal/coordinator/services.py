@@ -79,6 +79,8 @@ class Services:
         # Serializes the submissions of fits, which draw on one allowance.
         self.fit_lock = asyncio.Lock()
         self._standby: Standby | None = None
+        # The last plan round that this replica has derived as a follower, by the version of its sources.
+        self.derivations: dict[str, asyncio.Task[bytes]] = {}
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
         self._stability_lock = asyncio.Lock()

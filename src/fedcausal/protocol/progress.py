@@ -12,3 +12,5 @@ class SearchProgress(msgspec.Struct, frozen=True):
     pending_sites: tuple[str, ...] = ()
     # In order of first occurrence; summed over roster versions and leaders.
     phase_seconds: dict[str, float] = {}
+    # During planning: the roster version of the round's sources.
+    sources_version: str | msgspec.UnsetType = msgspec.UNSET

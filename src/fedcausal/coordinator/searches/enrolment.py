@@ -1,7 +1,7 @@
 """Requests what the sites owe, and sorts every invited site into ready, pending or excluded."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from fedcausal.api.site_messages import Offer, OfferedExport
@@ -75,7 +75,10 @@ class Enrolment:
         """No site is assessed while a roster is searched, so that time must not count against one."""
         self._pending_since.clear()
 
-    async def assess_sites(self, dictionary: Dictionary) -> Assessment:
+    async def assess_sites(
+        self, dictionary: Dictionary, asked_names: Collection[str] | None = None
+    ) -> Assessment:
+        """With `asked_names`, no other site gets a request."""
         plans_digest = self._store.state.get_plan_holder(self.population_name).plans.digest
         names = sorted(self._store.state.sites)
         plans = await self._store.read_plans(plans_digest)
@@ -83,7 +86,12 @@ class Enrolment:
         views = {name: item for name, item in outcomes.items() if isinstance(item, SiteView)}
         assumed_failed = self._failed_names[dictionary]
         step = decide_step(plans, dictionary, views, get_today(), assumed_failed)
-        assessed = {name: await self._assess_site(name, step, plans) for name in step.exports}
+        assessed = {
+            name: await self._assess_site(name, step, plans)
+            if asked_names is None or name in asked_names
+            else Readiness.READY
+            for name in step.exports
+        }
         failed = {name for name, outcome in assessed.items() if isinstance(outcome, ExcludedSite)}
         self._failed_names[dictionary] = failed
         # A failure or a return can change the plan, so the next assessment decides.
@@ -117,15 +125,7 @@ class Enrolment:
         self._waiting_since.pop(name, None)
         if exclusion := find_population_exclusion(self._store.state, name, offer, self.population_name):
             return exclusion
-        offer, answer_index = offer.select_population(self.population_name), self._services.answer_index
-        cohort_ids = [cohort.cohort_id for export in offer.exports for cohort in export.cohorts]
-        # A charge precedes its answer, so in this order every stored answer has its charge.
-        stored_ids = {key: await answer_index.list_query_ids(name, key) for key in cohort_ids}
-        charged_ids = await self._services.ledgers.find_round_charges(name)
-        states = self._store.state.sites[name].cohorts
-        counts = {key: states[key].noisy_record_count for key in cohort_ids}
-        gated_ids = {key for key in cohort_ids if states[key].has_too_few_records}
-        return SiteView(offer, charged_ids, stored_ids, counts, gated_ids)
+        return await build_site_view(self._services, name, offer.select_population(self.population_name))
 
     async def _assess_site(self, name: str, step: Step, plans: Sequence[Plan]) -> Readiness | ExcludedSite:
         cohort_ids = tuple(cohort.cohort_id for cohort in step.exports[name].cohorts)
@@ -162,6 +162,17 @@ class Enrolment:
             return Readiness.PENDING
         self.bar_site(describe_changing_site(name))
         return describe_changing_site(name)
+
+
+async def build_site_view(services: Services, name: str, offer: Offer) -> SiteView:
+    cohort_ids = [cohort.cohort_id for export in offer.exports for cohort in export.cohorts]
+    # A charge precedes its answer, so in this order every stored answer has its charge.
+    stored_ids = {key: await services.answer_index.list_query_ids(name, key) for key in cohort_ids}
+    charged_ids = await services.ledgers.find_round_charges(name)
+    states = services.store.state.sites[name].cohorts
+    counts = {key: states[key].noisy_record_count for key in cohort_ids}
+    gated_ids = {key for key in cohort_ids if states[key].has_too_few_records}
+    return SiteView(offer, charged_ids, stored_ids, counts, gated_ids)
 
 
 def describe_changing_site(name: str) -> ExcludedSite:

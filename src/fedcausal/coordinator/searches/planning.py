@@ -49,8 +49,13 @@ class Planner:
         async with self._lock:
             if self._store.state.get_plan_holder(population_name).plans.digest != expected_digest:
                 return
-            task = messages.DeriveRound(sources)
-            content = await self._services.compute_pool.run_task(task, self._services.handle_read_call)
+            # This replica may have started the derivation as a follower.
+            content = await (
+                self._services.derivations.pop(sources.version, None)
+                or self._services.compute_pool.run_task(
+                    messages.DeriveRound(sources), self._services.handle_read_call
+                )
+            )
             plan = await asyncio.to_thread(lambda: extend_plan(sources, decode_round_content(content)))
             earlier_plans = [
                 item for item in await self._store.read_plans(expected_digest) if item != sources.plan

@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
+from msgspec import UNSET
+
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
@@ -74,7 +76,9 @@ class Preparation:
             phase = "pause" if is_paused else "site_answers" if plan.rounds else "site_summaries"
             grace_period = GracePeriod(self._collector, assessment.excluded)
             pending_sites = tuple(sorted(assessment.pending + grace_period.site_names))
-            self._tracker.update_progress(phase=phase, depth=None, pending_sites=pending_sites)
+            self._tracker.update_progress(
+                phase=phase, depth=None, pending_sites=pending_sites, sources_version=UNSET
+            )
             if not assessment.pending:
                 if failure := await self._find_quorum_failure(assessment, is_complete(plan)):
                     resume_at = None
@@ -92,7 +96,7 @@ class Preparation:
                         return replace(assessment, excluded=excluded)
                     if is_paused:
                         await self._writer.commit(ResumeSearch(self._search_id))
-                    self._tracker.update_progress(phase="planning")
+                    self._tracker.update_progress(phase="planning", sources_version=assessment.roster.version)
                     derivation = self._planner.derive_round(
                         assessment.roster, assessment.plans_digest, self._population_name
                     )

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.endpoints import SearchStatus
-from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH, Requester
+from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.collection import AnswerCollector
@@ -60,12 +60,8 @@ class SearchRun:
     ) -> None:
         self._services, self._writer, self._store = services, writer, services.store
         self._site_service, self._search_id = site_service, search_id
-        status, scheduled_by = self._status, self._store.state.get_search(search_id).scheduled_by
-        submitted_by = (
-            f"{status.submitted_by}, set by {scheduled_by}" if scheduled_by else status.submitted_by
-        )
-        requester = Requester("search", search_id, submitted_by)
-        site_timeout = status.settings.site_timeout or services.default_site_timeout
+        requester = self._store.state.get_search(search_id).build_requester()
+        site_timeout = self._status.settings.site_timeout or services.default_site_timeout
         self._collector = AnswerCollector(self._store, site_service, site_timeout, requester)
         self._tracker = ProgressTracker(writer, search_id)
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)

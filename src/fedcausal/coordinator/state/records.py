@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from fedcausal.api.audit import AuditEntry
 from fedcausal.api.endpoints import FINAL_SEARCH_STATES, OfficialSettings, Schedule, SearchStatus
 from fedcausal.api.sign_in import SignInProvider
+from fedcausal.api.site_messages import Requester
 from fedcausal.api.webhooks import Notification
 from fedcausal.effects.fit_messages import FitStatus
 from fedcausal.protocol.endorsement import BundleKey, Revocations
@@ -232,6 +233,12 @@ class SearchRecord(msgspec.Struct):
     changes_official: bool = False
     # A schedule has set the official settings since, so this search keeps no later change of them.
     precedes_scheduled_settings: bool = False
+
+    def build_requester(self) -> Requester:
+        submitted_by = self.status.submitted_by + (
+            f", set by {self.scheduled_by}" if self.scheduled_by else ""
+        )
+        return Requester("search", self.status.search_id, submitted_by)
 
     @property
     def replaces_official(self) -> bool:
