@@ -30,7 +30,7 @@ async def follow_derivations(services: Services, should_follow: Callable[[], boo
         status = next((item for item in statuses if item.progress.sources_version), None)
         if status is None or status.progress.sources_version == followed_version or not should_follow():
             continue
-        followed_version = status.progress.sources_version
+        followed_version = status.progress.sources_version or ""
         if sources := await _rebuild_sources(services, followed_version, status.settings.population_name):
             derivation = services.compute_pool.run_task(
                 messages.DeriveRound(sources), services.handle_read_call
