@@ -26,6 +26,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
     notable_effect = compute_notable_effect(evidence.summary, *pair)
     is_small = size < parameters.SMALL_SHARE * notable_effect
+    # An additive test shows nothing if the interactions of discrete causes could give its whole effect.
+    is_small |= evidence.tester.has_tables and abs(first.effect) < first.lack_of_fit
     if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
         # Even a cancellation would hide no notable edge.
         limit = 1.0

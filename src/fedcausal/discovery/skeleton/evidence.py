@@ -105,6 +105,7 @@ class Evidence:
             return chosen
         if newer.verdict == Verdict.INDEPENDENT:
             is_small = newer.upper < compute_notable_effect(self.summary, *newer.key.pair)
+            is_small &= older.net_z < parameters.INDEPENDENT_Z or newer.upper < abs(older.effect)
             return newer if is_small and chosen.verdict == Verdict.INCONCLUSIVE else chosen
         is_excused = (
             chosen.verdict == Verdict.INDEPENDENT

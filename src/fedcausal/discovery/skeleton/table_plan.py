@@ -127,9 +127,9 @@ def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]
         key=lambda item: (-squares[item], item),
     )
     added = common[:_MAX_ADDED_COUNT]
+    yield from (given.union(added[:count]) for count in range(1, len(added) + 1))
     yield from (given | {item} for item in added)
     if colliders := given.intersection(np.flatnonzero(is_common).tolist()):
         yield given - colliders
     if added:
-        yield given.union(added)
         yield evidence.parents[x].union(added)
