@@ -15,6 +15,7 @@ import numpy as np
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.site_estimates import pool_effects
 from fedcausal.independence.family.statistic import Estimate
+from fedcausal.independence.family.verdicts import convert_chi_square
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.family_queries import Levels
@@ -110,24 +111,29 @@ class TableFit:
         # Where the set nearly fixes one variable, even a strong effect leaves a small correlation.
         if is_null and shared_error / factor * np.ptp(x_values) * np.ptp(y_values) > _MAX_LOG_ODDS_ERROR:
             return None
-        # Effects of both signs cancel in the mean over the cells. The test then has no verdict.
-        squares = covariances[is_used] ** 2 / np.maximum((information + noises)[is_used], 1e-30)
-        excess = (weights * (squares / _VARIANCE_TOLERANCE - 1)).sum()
-        is_cancelled = is_null and excess > parameters.DEPENDENT_Z * (
-            math.sqrt(2 * (weights**2).sum()) + weights.max()
-        )
+        is_visible = credible[is_used] > _MIN_INFORMATION
+        squares = covariances[is_used][is_visible] ** 2 / (information + noises)[is_used][is_visible]
         return Estimate(
             position,
             min(max(effect, -1.0), 1.0),
             error,
             math.sqrt(((shares * noise_errors) ** 2).sum()),
-            float(is_cancelled),
+            float(is_null and _shows_cell_effects(squares)),
             math.sqrt(y_squares[0, is_used].sum() / x_squares[0, is_used].sum()),
             effects,
             errors,
             self._strata[is_used],
             totals[is_used].sum(axis=1).clip(1),
         )
+
+
+def _shows_cell_effects(squares: Floats) -> bool:
+    """`squares` has each cell's squared z-score. The weighted mean misses effects of both signs, and an
+    effect in a few small cells. The test then has no verdict.
+    """
+    squares = squares / _VARIANCE_TOLERANCE
+    largest_z = math.sqrt(squares.max(initial=0.0))
+    return len(squares) > 0 and max(convert_chi_square(squares), largest_z) > parameters.PARENT_Z
 
 
 def _measure_spreads(level_counts: Floats, values: Floats, noise_variances: Floats) -> tuple[Floats, Floats]:
