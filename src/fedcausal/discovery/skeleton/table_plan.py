@@ -8,12 +8,15 @@ import math
 from collections.abc import Iterator, Set
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.family_queries import MAX_TABLE_CELL_COUNT, MAX_TABLE_VARIABLE_COUNT
 from fedcausal.protocol.tester import Verdict
 
@@ -122,13 +125,23 @@ def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]
     is_substitute = (
         is_linked[x] & (evidence.residual_variances[y] < _MAX_SUBSTITUTE_VARIANCE) & ~is_excluded[:, y]
     )
-    common = sorted(
-        set(np.flatnonzero(is_common | is_substitute).tolist()) - given - {y},
-        key=lambda item: (-squares[item], item),
-    )
-    added = common[:_MAX_ADDED_COUNT]
-    yield from (given.union(added[:count]) for count in range(1, len(added) + 1))
-    yield from (given | {item} for item in added)
+
+    def select_strongest(flags: NDArray[np.bool_], count: int) -> list[int]:
+        variables = set(np.flatnonzero(flags).tolist()) - given - {y}
+        return sorted(variables, key=lambda item: (-squares[item], item))[:count]
+
+    added = select_strongest(is_common, _MAX_ADDED_COUNT)
+    extended, remaining = given, select_strongest(is_common, len(is_common))
+    for _ in added:
+        # A common cause shrinks the additive effect, although an interaction leaves a part of it.
+        effects = {
+            item: compute_norm(compute_correlations(evidence.summary, x, y, extended | {item}))
+            for item in remaining
+            if item not in extended
+        }
+        extended |= {min(effects, key=effects.__getitem__)}
+        yield extended
+    yield from (given | {item} for item in select_strongest(is_substitute & ~is_common, 1) + added)
     if colliders := given.intersection(np.flatnonzero(is_common).tolist()):
         yield given - colliders
     if added:
