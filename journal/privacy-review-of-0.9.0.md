@@ -27,7 +27,8 @@ Only symmetric plans were searched, and the other rounds were not added.
 
 | Option | Result |
 |---|---|
-| At most 8 variables in a table | Kept. The site refuses a larger table, and the plan proposes none. The shares still do not add up, which is a known issue |
+| At most 8 variables in a table | Kept. The site refuses a larger table, and the plan proposes none. The shares still did not add up |
+| Tables use half of their floor share | Kept afterwards. The best known plan then has 0.83 times the shares. [Contingency tables](contingency-tables.md) has the cost |
 | Bound the change that keeps all margins, as the other rounds do | Additive, but a single table of k binary variables needs 2^k times the variance. Not built |
 | Bound the change that adds one record | Additive among tables, but the maximum runs over every set of variables that another query could tabulate. Not built |
 | Tables in one round only | A correction or a population supplies the second query. Not built |

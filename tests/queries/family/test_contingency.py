@@ -168,7 +168,7 @@ def test_tables_that_aim_at_one_cell_keep_the_floor(is_copy):
 
     deviations = [item.deviation for item in compute_tables(site, tables, create_noisy_mechanism())]
     merged = [tuple(min(index, 2) if is_copy else index for index in item) for item in indices]
-    assert 0.7 < compute_best_precision(merged, deviations, (2,) * 6) / MAX_CELL_PRECISION <= 1
+    assert 0.35 < compute_best_precision(merged, deviations, (2,) * 6) / MAX_CELL_PRECISION <= 0.5
 
 
 def test_count_gate_withholds_a_table_of_few_records_and_a_rare_level():

@@ -1,7 +1,7 @@
 """The precision of a cell, from the contingency tables of both rounds together.
 
 The site bounds each query by itself. One query can give the low-order interactions of a cell, and another the
-high-order ones, so together they can exceed the sum of their floor shares.
+high-order ones, so each uses only half of its floor share.
 """
 
 from functools import cache
@@ -48,7 +48,7 @@ def measure_floor_share(variable_count, omitted_count):
 
 @pytest.mark.parametrize("omitted_count", [1, 2, 3])
 def test_largest_tables_of_both_rounds_together_keep_the_floor(omitted_count):
-    assert 0.4 < measure_floor_share(MAX_TABLE_VARIABLE_COUNT, omitted_count) <= 0.8
+    assert 0.2 < measure_floor_share(MAX_TABLE_VARIABLE_COUNT, omitted_count) <= 0.4
 
 
 def test_table_with_too_many_variables_is_refused():
@@ -56,7 +56,6 @@ def test_table_with_too_many_variables_is_refused():
         measure_floor_share(9, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the floor shares of tables do not add up")
 def test_tables_of_both_rounds_keep_the_sum_of_their_floor_shares():
     expected = sum(price.floor_share for price in ROUND_PRICES)
     assert measure_floor_share(MAX_TABLE_VARIABLE_COUNT, 2) <= expected

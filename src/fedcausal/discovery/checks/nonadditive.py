@@ -16,6 +16,8 @@ from fedcausal.protocol.tester import Verdict
 # The effect that omitted products can fake, relative to the measured products: a share for any variable,
 # plus a multiple of the share of its variance that the conditioners explain.
 _HIGHER_PRODUCT_SHARE, _PREDICTED_SHARE_RATIO = 0.35, 2.0
+# The effect that the interactions of three or more discrete conditioners can give an additive test.
+_MAX_ADDITIVE_BIAS = 0.1
 
 
 def check_product_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -74,16 +76,13 @@ def check_untabulated_tests(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     cannot propose the set without the common effect that may cause it.
     """
     for pair, test in evidence.tests.items() if evidence.tester.has_tables else ():
-        if (
-            test.verdict == Verdict.DEPENDENT
-            and len(test.key.given) > 2
-            and not (
-                evidence.tester.is_table_test(test.key)
-                and evidence.orders.edge_shares[pair] > parameters.MIN_LINK_SHARE
-            )
-            and abs(test.effect) < compute_notable_effect(evidence.summary, *pair)
-            and not find_separating_challenge(evidence, pair)
-        ):
+        if test.verdict != Verdict.DEPENDENT or len(test.key.given) < 3:
+            continue
+        limit = _MAX_ADDITIVE_BIAS
+        if evidence.tester.is_table_test(test.key):
+            is_sampled = evidence.orders.edge_shares[pair] > parameters.MIN_LINK_SHARE
+            limit = 0.0 if is_sampled else compute_notable_effect(evidence.summary, *pair)
+        if abs(test.effect) < limit and not find_separating_challenge(evidence, pair):
             yield Finding(pair, UnresolvedReason.INTERACTION, (test.key,), min(test.key.given))
 
 

@@ -37,6 +37,8 @@ Integers = NDArray[np.int64]
 
 _SUM_RHO_SHARE = 1 - GATE_RHO_SHARE
 _MAX_MULTIPLIER = 64
+# Tables use their floor share divided by this, because those of several queries gain from each other.
+_FLOOR_MARGIN = 2.0
 # The cells of this many records are computed at a time, in the CPU's cache.
 _TILE_ROW_COUNT = 2048
 
@@ -81,10 +83,10 @@ def build_table_design(
     )
     variance = len(indices) / (2 * _SUM_RHO_SHARE * mechanism.rho)
     limits = cells.compute_maxima(np.ones(len(indices))).clip(
-        variance * mechanism.floor_share / mechanism.min_record_count**2
+        variance * mechanism.floor_share / _FLOOR_MARGIN / mechanism.min_record_count**2
     )
     multipliers = (_MAX_MULTIPLIER * np.sqrt(limits.min() / limits)).astype(np.int64).clip(1)
-    count_unit = math.sqrt(cells.compute_maxima(multipliers * multipliers).max())
+    count_unit = math.sqrt(_FLOOR_MARGIN * cells.compute_maxima(multipliers * multipliers).max())
     return TableDesign(indices, multipliers, count_unit * (1 + 1e-9), is_released)
 
 

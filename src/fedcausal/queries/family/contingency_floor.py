@@ -17,7 +17,8 @@ that variable count its records. Copies of a variable are one variable, of whose
 taken to be known.
 
 The precisions of two queries can exceed their sum, because each can measure the interactions that limit the
-other. MAX_TABLE_VARIABLE_COUNT limits that gain: see journal/privacy-review-of-0.9.0.md.
+other. MAX_TABLE_VARIABLE_COUNT limits that gain to 1.7 in the best known plan, and `contingency.py` allows
+for a factor of 2: see journal/privacy-review-of-0.9.0.md.
 """
 
 from collections.abc import Mapping, Sequence
