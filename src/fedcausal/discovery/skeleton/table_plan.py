@@ -47,13 +47,12 @@ def plan_tables(evidence: Evidence) -> list[Regression]:
     tables, sizes = [], dict[frozenset[int], int]()
     for item in dict.fromkeys(_propose_tables(evidence)):
         variables = item.variables | {item.child}
-        size = count_table_cells(summary, variables)
+        size = _count_cells(summary, variables)
         is_affordable = len(sizes) < _MAX_TABLE_COUNT and sum(sizes.values()) + size <= _MAX_CELL_COUNT
         if (
             variables <= tabular
-            and (item.is_challenge or len(item.variables) > _MIN_GIVEN_COUNT)
-            and size <= MAX_TABLE_CELL_COUNT
-            and len(variables) <= MAX_TABLE_VARIABLE_COUNT
+            and len(item.variables) > _MIN_GIVEN_COUNT
+            and _fits_table(summary, variables)
             and (is_affordable or variables in sizes)
             and not all((item.child, x, item.variables) in answered for x in item.tested)
             and summary.estimate_row_count(variables)
@@ -64,7 +63,7 @@ def plan_tables(evidence: Evidence) -> list[Regression]:
     return tables
 
 
-def count_table_cells(summary: Summary, variables: Set[int]) -> int:
+def _count_cells(summary: Summary, variables: Set[int]) -> int:
     return math.prod(len(summary.dictionary.variables[item].levels) for item in variables)
 
 
@@ -108,7 +107,26 @@ def _propose_tables(evidence: Evidence) -> Iterator[Regression]:
     for rank in range(max(map(len, sets), default=0)):
         for test, own_sets in zip(joined, sets, strict=True):
             for given in own_sets[rank : rank + 1]:
-                yield _create_table(test.key.y, given | {test.key.x}, {test.key.x}, is_challenge=True)
+                members = _trim_set(evidence.summary, test, given) | {test.key.x}
+                yield _create_table(test.key.y, members, {test.key.x}, is_challenge=True)
+
+
+def _trim_set(summary: Summary, test: Test, given: frozenset[int]) -> frozenset[int]:
+    """Drop the members of the set of `test` that matter least to its later variable, until a table fits."""
+    x, y = test.key.pair
+    while not _fits_table(summary, given | {x, y}) and (members := sorted(given & test.key.given)):
+        effects = {
+            item: compute_norm(compute_correlations(summary, item, y, given - {item})) for item in members
+        }
+        given -= {min(effects, key=effects.__getitem__)}
+    return given
+
+
+def _fits_table(summary: Summary, variables: Set[int]) -> bool:
+    return (
+        len(variables) <= MAX_TABLE_VARIABLE_COUNT
+        and _count_cells(summary, variables) <= MAX_TABLE_CELL_COUNT
+    )
 
 
 def _list_other_sets(evidence: Evidence, test: Test) -> Iterator[frozenset[int]]:
