@@ -70,6 +70,8 @@ A family has at most 64 terms. That limit first dropped the products without not
 
 ## Open
 
+This list is that of release 0.8.0. [Unmodelled terms](unmodelled-terms.md) and [contingency tables](contingency-tables.md) have the later work.
+
 - An interaction at a treatment with a weak effect can put the outcome before the treatment. In 60 draws of 160,000 records, 12 had a wrong arrowhead (11 with 0.7.0) and 1 a false edge (none with 0.7.0).
   The facts behind the marks read moment tests without the bias that `omitted_terms.py` predicts. Adding it there is the next attempt.
 - No product of two non-parents is screened, so an exclusive or is `separated`.

@@ -15,3 +15,5 @@ Since [epochs](../epochs.md), no cohort is merged or pooled again, so a change b
 **Workaround.** Export the period or the device as a categorical variable.
 
 **Test.** `test_change_of_equipment_within_a_cohort_gives_no_false_edge`, with two expected failures.
+
+**Since 0.9.0,** a change within one group of additions leaves the pair `unresolved`, because the full exports contradict it. See [unmodelled terms](../unmodelled-terms.md).

@@ -43,3 +43,5 @@ The same test showed that a probe's set can hold a common effect, which separate
 `test_probe_that_conditions_on_a_common_effect_separates_no_edge` has the two of 36 seeds that this repairs. Twelve others, whose weights start at 0.05, separate some true edge either way.
 
 A third test, by a model, found false edges also in a small study if the slopes are exactly opposite. No fix was tried: `test_exactly_opposite_slopes_give_no_false_edge` is an expected failure.
+
+**Fixed in 0.9.0:** the wrong arrowhead and the false edge. See [unmodelled terms](../unmodelled-terms.md).

@@ -28,3 +28,5 @@ It is 29 (6 to 51) for an amplitude of 0.15 over 12 years, and 23 (8 to 41) for 
 Add the month as a categorical variable. `test_weak_season_at_small_sites_gives_no_false_claim` in `tests/accuracy/test_known_errors.py` passes with one seed, and is an expected failure with another.
 
 **Test.** `test_moderate_season_gives_no_false_claim` in `tests/accuracy/test_clinical_shapes.py`.
+
+**Since 0.9.0,** a long date gets annual harmonics. [Unmodelled terms](../unmodelled-terms.md) has that fix, and the limit for other variables.

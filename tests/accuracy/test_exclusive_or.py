@@ -29,3 +29,9 @@ def test_only_the_three_variables_of_an_exclusive_or_are_joined(options):
 
     assert find_errors(case, graph).keys() <= {"unresolved"}
     assert {name for edge in graph.edges for name in (edge.source, edge.target)} == {"a", "b", "y"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan screens 120 of the 2,024 triples")
+def test_exclusive_or_among_24_balanced_variables_is_not_separated():
+    case = create_case(0.5, True, 21, 0.5)
+    assert "missed" not in find_errors(case, search_case(case, ROW_COUNTS).graph)

@@ -72,3 +72,9 @@ def test_season_of_a_long_date_is_adjacent_to_its_effects():
 def test_cycle_with_38_periods_of_a_variable_that_is_no_date_gives_no_error():
     case = replace(create_date_case(38), dates=())
     assert find_errors(case, search_case(case, (100_000,) * 3).graph) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the period is unknown, and beyond the profile")
+def test_cycle_with_60_periods_of_a_variable_that_is_no_date_gives_no_false_edge():
+    case = replace(create_date_case(60), dates=())
+    assert "false" not in find_errors(case, search_case(case, (100_000,) * 3).graph)
