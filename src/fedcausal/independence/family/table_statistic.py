@@ -96,20 +96,21 @@ class TableFit:
         if not (is_used := (credible * (weights > 0)).sum(axis=1) > _MIN_INFORMATION).any():
             return None
         site_information, weights = site_information[is_used], weights[is_used]
-        # The partial correlation for each unit of the slope.
-        factor = float(
-            information[is_used].sum() / math.sqrt(x_squares[0, is_used].sum() * y_squares[0, is_used].sum())
+        # Each site's partial correlation for each unit of the slope.
+        factors = information[is_used].sum(axis=1) / np.sqrt(
+            x_squares[0, is_used].sum(axis=1) * y_squares[0, is_used].sum(axis=1)
         )
-        noise_errors = factor * np.sqrt((weights**2 * noises[is_used]).sum(axis=1)) / site_information
+        noise_errors = factors * np.sqrt((weights**2 * noises[is_used]).sum(axis=1)) / site_information
         errors = (
-            factor * np.sqrt((weights**2 * (information + noises)[is_used]).sum(axis=1)) / site_information
+            factors * np.sqrt((weights**2 * (information + noises)[is_used]).sum(axis=1)) / site_information
         )
-        effects = factor * (weights * covariances[is_used]).sum(axis=1) / site_information
+        effects = factors * (weights * covariances[is_used]).sum(axis=1) / site_information
         effect, error = pool_effects(effects, errors)
         shares, shared_error = 1 / errors**2 / (1 / errors**2).sum(), 1 / math.sqrt((1 / errors**2).sum())
         is_null = abs(effect) < parameters.DEPENDENT_Z * shared_error
         # Where the set nearly fixes one variable, even a strong effect leaves a small correlation.
-        if is_null and shared_error / factor * np.ptp(x_values) * np.ptp(y_values) > _MAX_LOG_ODDS_ERROR:
+        slope_error = 1 / math.sqrt(((factors / errors) ** 2).sum())
+        if is_null and slope_error * np.ptp(x_values) * np.ptp(y_values) > _MAX_LOG_ODDS_ERROR:
             return None
         is_visible = credible[is_used] > _MIN_INFORMATION
         squares = covariances[is_used][is_visible] ** 2 / (information + noises)[is_used][is_visible]
