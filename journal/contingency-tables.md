@@ -18,14 +18,15 @@ A family query can now hold contingency tables, with a stated share of its price
 
 | Network | F1 | Target | False `adjacent` edges | Missed edges | Wrong marks |
 |---|---|---|---|---|---|
-| ALARM | 0.83, 0.86 | 0.97 | 2 of 114, 1 of 119 | 1, 1 | 0 of 79, 0 of 116 |
+| ALARM | 0.83, 0.87 | 0.97 | 2 of 114, 1 of 120 | 1, 1 | 0 of 79, 0 of 121 |
 | andes | 0.87, 0.90 | 0.97 | 16 of 827, 2 of 805 | 7, 6 | 0 of 1,285, 2 of 1,180 |
-| win95pts | 0.78, 0.80 | 0.90 | 2 of 198, 1 of 200 | 27, 28 | 0 of 280, 1 of 324 |
+| win95pts | 0.78, 0.77 | 0.90 | 2 of 198, 1 of 196 | 27, 28 | 0 of 280, 1 of 320 |
 
-**The targets are missed.** The remaining errors that were read come from the order, which is sampled from additive correlations and is fixed before any table exists. A wrong order adds weak edges, and a challenge must then
+**The targets are missed, and win95pts gains nothing.** Its F1 was 0.80 before the last change, which scales each site's effect by its own variances; one seed then had 29 more false `unresolved` pairs.
+The remaining errors that were read come from the order, which is sampled from additive correlations and is fixed before any table exists. A wrong order adds weak edges, and a challenge must then
 show under 6% of an effect of 0.005 to 0.03. In win95pts, many sets fix a variable exactly. The next attempt would be a second order, from the first round's tables.
 
-The sites' passes and the search together take about 30% longer on andes. In the network of 30 variables with random tables, 30 to 35 of 43 edges are `adjacent` at 170,000 records, where 0.8.0 had 37 to 40 and up to 2 false ones.
+The sites' passes and the search together take about 30% longer on andes. In the network of 30 variables with random tables, 31 to 35 of 43 edges are `adjacent` at 170,000 records, where 0.8.0 had 37 to 40 and up to 2 false ones.
 
 ## Options tried
 
