@@ -122,7 +122,7 @@ class TestEngine:
 
     @cached_property
     def families(self) -> FamilyEngine:
-        return FamilyEngine(self.roster, self._source, self.summary)
+        return FamilyEngine(self.roster, self._source, self.summary, self.pool)
 
     def compute_records(self, batch: TestBatch) -> Records:
         if _check_method(batch) == Method.FAMILY:

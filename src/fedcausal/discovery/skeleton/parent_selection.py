@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.family.tester import Tester, TestSteps
 from fedcausal.independence.family.verdicts import Test, TestKey, choose_test
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
@@ -94,7 +94,7 @@ def select_parents(
     parents: frozenset[int],
     declared: frozenset[int],
     omitted_terms: OmittedTerms,
-) -> tuple[frozenset[int], list[Test]]:
+) -> TestSteps[tuple[frozenset[int], list[Test]]]:
     """Select stepwise from `parents`. `regression_indices` has the regression that tests each variable."""
     summary, visited = tester.summary, set()
     while True:
@@ -102,7 +102,7 @@ def select_parents(
             TestKey(x, child, (parents & tester.regressions[index].variables) - {x}, index)
             for x, index in sorted(regression_indices.items())
         ]
-        tests = tester.run_tests(keys)
+        tests = yield keys
         if parents in visited:
             return parents, tests
         visited.add(parents)
@@ -120,9 +120,7 @@ def select_parents(
             and test.verdict == Verdict.INDEPENDENT
             and omitted_terms.partners.get(test.key.pair) not in parents
         ]
-        moment_tests = tester.run_tests(
-            list_moment_keys(summary, [test.key.x for test in dropped], child, parents)
-        )
+        moment_tests = yield list_moment_keys(summary, [test.key.x for test in dropped], child, parents)
         dropped = [
             test
             for test, moment_test in zip(dropped, moment_tests, strict=True)

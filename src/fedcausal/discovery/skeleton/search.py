@@ -49,13 +49,16 @@ def _apply_round(evidence: Evidence, regressions: Mapping[int, Regression]) -> E
         evidence.order,
         [index for own in regression_indices.values() for index in own.values()],
     )
-    for y, own_indices in regression_indices.items():
-        if own_indices:
-            declared = _list_declared(evidence.knowledge, y)
-            parents[y], tests = select_parents(
-                evidence.tester, y, own_indices, parents[y], declared, omitted_terms
-            )
-            parent_keys += [test.key for test in tests]
+    selections = {
+        y: select_parents(
+            evidence.tester, y, own_indices, parents[y], _list_declared(evidence.knowledge, y), omitted_terms
+        )
+        for y, own_indices in regression_indices.items()
+        if own_indices
+    }
+    for y, (own_parents, tests) in evidence.tester.run_steps(selections).items():
+        parents[y] = own_parents
+        parent_keys += [test.key for test in tests]
     return replace(evidence, parents=parents, parent_keys=parent_keys, challenge_keys=challenge_keys)
 
 

@@ -6,33 +6,34 @@ its own regressions that has the same child and the test's variables, and is oth
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass
-from itertools import count
+from itertools import count, groupby
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.independence.added_cohorts import find_export_strata
 from fedcausal.independence.description import INTERVAL_Z, SiteEffect, TestDescription
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, decode_design
-from fedcausal.independence.family.site_estimates import (
-    build_record,
-    group_by_site,
-    is_contradicted_by_exports,
+from fedcausal.independence.family.estimates import (
+    Estimates,
+    concatenate_estimates,
     merge_estimates,
-    omit_site,
+    stack_estimates,
 )
-from fedcausal.independence.family.statistic import Estimate, FamilyFit
+from fedcausal.independence.family.site_estimates import (
+    build_records,
+    find_contradicted_rows,
+    select_deciding_rows,
+)
+from fedcausal.independence.family.statistic import FamilyFit, estimate_effects
 from fedcausal.independence.family.table_statistic import TableFit
 from fedcausal.independence.family.terms import FeatureId, IndexedFamily, Term
-from fedcausal.independence.family.verdicts import (
-    Test,
-    TestKey,
-    compute_notable_effect,
-    judge_estimate,
-    select_deciding_test,
-)
+from fedcausal.independence.family.verdicts import TestKey
+from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.records import CANNOT_CONFIRM, CANNOT_SEPARATE, RECORD_DTYPE, Records
 from fedcausal.independence.strata import select_strata
@@ -44,8 +45,11 @@ from fedcausal.protocol.family_queries import FamilyQuery, Levels
 from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
-from fedcausal.queries.family.answer import FamilySums, decode_family_answer
 from fedcausal.queries.family.contingency_answer import TableCounts, decode_table_answer
+from fedcausal.queries.family.stacked_answers import stack_family_answers
+
+# Bounds the memory of the estimates by stratum.
+_MAX_BATCH_SIZE = 2000
 
 
 @dataclass(frozen=True)
@@ -56,15 +60,27 @@ class FittedRegression:
     table: TableFit | None = None
 
 
-class _Feature(NamedTuple):
-    """The estimate of one feature of the tested variable on one response."""
+class _Source(NamedTuple):
+    """The regression and the response of some estimates."""
 
+    # The row of the test in its batch.
+    row: int
     # None for a table.
     family: IndexedFamily | None
     response_position: int
-    estimate: Estimate
+    # 0 for the test's own regression, and higher for those of other plans.
+    plan_index: int
+
+
+class _Decisions(NamedTuple):
+    """The deciding feature of each test that has an estimate."""
+
+    rows: Indices
+    x: Indices
+    y: Indices
+    response_positions: Indices
     # Only groups of additions show its effect.
-    is_contradicted: bool = False
+    is_contradicted: NDArray[np.bool_]
 
 
 def load_design(dictionary: Dictionary, plan_round: PlanRound, source: StoredInputs) -> RoundDesign:
@@ -84,8 +100,8 @@ def load_design(dictionary: Dictionary, plan_round: PlanRound, source: StoredInp
 
 
 class FamilyEngine:
-    def __init__(self, roster: Roster, source: StoredInputs, summary: Summary) -> None:
-        self._roster, self._source, self._summary = roster, source, summary
+    def __init__(self, roster: Roster, source: StoredInputs, summary: Summary, pool: Executor) -> None:
+        self._roster, self._source, self._summary, self._pool = roster, source, summary, pool
         self._strata = select_strata(roster)
         self._site_indices = np.array([stratum.site_index for stratum in self._strata], np.int64)
         self._is_export = find_export_strata(self._strata)
@@ -129,27 +145,27 @@ class FamilyEngine:
         return fits[0].term_effects if fits else {}
 
     def compute_records(self, batch: TestBatch) -> Records:
-        records = np.zeros(len(batch), RECORD_DTYPE)
-        for row, key in enumerate(self._list_keys(batch)):
-            if key and (feature := self._estimate_deciding_feature(key)):
-                records[row : row + 1] = self._build_record(key, feature)
+        records, keys = np.zeros(len(batch), RECORD_DTYPE), list(self._list_keys(batch))
+        for start in range(0, len(keys), _MAX_BATCH_SIZE):
+            decisions, estimates = self._decide_features(keys[start : start + _MAX_BATCH_SIZE])
+            records[start + decisions.rows] = self._build_records(decisions, estimates)
         return records
 
     def describe_batch(
         self, batch: TestBatch, named_keys: Sequence[graph_document.TestKey]
     ) -> list[TestDescription]:
-        descriptions = []
-        for named_key, key in zip(named_keys, self._list_keys(batch), strict=True):
-            feature = self._estimate_deciding_feature(key) if key else None
-            rows = range(len(feature.estimate.strata) if feature else 0)
-            sites, records = [], np.zeros(len(rows), RECORD_DTYPE)
-            for row in rows:
-                assert key and feature
-                others = omit_site(feature.estimate, row)
-                sites.append(self._describe_site(feature.estimate, row, others))
-                if others:
-                    records[row : row + 1] = self._build_record(key, feature._replace(estimate=others))
-            descriptions.append(TestDescription(named_key, tuple(sites), records))
+        descriptions = [TestDescription(key, (), np.zeros(0, RECORD_DTYPE)) for key in named_keys]
+        decisions, estimates = self._decide_features(list(self._list_keys(batch)))
+        for index, row in enumerate(decisions.rows.tolist()):
+            sites = np.flatnonzero(estimates.site_precisions[index])
+            repeated, others = np.full(len(sites), index), None
+            own, records = estimates.select_rows(repeated), np.zeros(len(sites), RECORD_DTYPE)
+            if len(sites) > 1:
+                others = own.omit_sites(sites)
+                records = self._build_records(_Decisions._make(item[repeated] for item in decisions), others)
+            descriptions[row] = TestDescription(
+                named_keys[row], self._describe_sites(own, sites, others), records
+            )
         return descriptions
 
     def _fit_round(
@@ -166,18 +182,15 @@ class FamilyEngine:
         keys = [
             AnswerKey(self._strata[i].site_name, self._strata[i].cohort.cohort_id, query) for i in indices
         ]
-        columns: list[list[FamilySums | None]] = [[None] * len(query.families)] * len(self._strata)
+        answers = self._source.get_answers(keys)
+        strata, sums = np.array(indices, np.int64), iter(stack_family_answers(query, answers))
         tables: list[list[TableCounts | None]] = [[None] * len(query.tables)] * len(self._strata)
-        for index, arrays in zip(indices, self._source.get_answers(keys), strict=True):
-            columns[index] = decode_family_answer(query, arrays) if query.families else []
+        for index, arrays in zip(indices, answers, strict=True):
             tables[index] = decode_table_answer(query.tables, arrays) if query.tables else []
         table_indices = {frozenset(table.variables): index for index, table in enumerate(query.tables)}
-        positions, variable_count = count(), len(self._summary.bases)
+        variable_count = len(self._summary.bases)
         for regression, families in zip(design.regressions, design.families, strict=True):
-            answers = [
-                [column[position] for column in columns]
-                for _, position in zip(families, positions, strict=False)
-            ]
+            pairs = list(zip(families, sums, strict=False))
             is_current = max(regression.child, *regression.variables) < variable_count
             if regression.is_table and is_current:
                 dictionary = self._roster.dictionary
@@ -191,8 +204,8 @@ class FamilyEngine:
                     regression, [], TableFit(self._summary, variables, [own[index] for own in tables])
                 )
                 continue
-            pairs = zip(families, answers, strict=True) if is_current else ()
-            yield FittedRegression(regression, [FamilyFit(self._summary, *pair) for pair in pairs])
+            fits = [FamilyFit(self._summary, family, strata, own) for family, own in pairs if is_current]
+            yield FittedRegression(regression, fits)
 
     def _list_keys(self, batch: TestBatch) -> Iterator[TestKey | None]:
         """Yield keys whose `y` is the child, and None for a test that its regression does not have."""
@@ -204,49 +217,78 @@ class FamilyEngine:
             key = TestKey(x + y - regression.child, regression.child, frozenset(z) - {NO_VARIABLE}, index)
             yield key if key.given | {key.x} <= regression.variables else None
 
-    def _estimate_deciding_feature(self, key: TestKey) -> _Feature | None:
-        assert key.regression is not None
-        own = self.regressions[key.regression]
-        groups: list[list[_Feature]] = []
-        for item in (own, *self._find_substitutes(key, own.regression)):
-            features = [
-                _Feature(fit.family, fit.family.response.position, estimate)
-                for fit in item.fits
-                for estimate in fit.estimate_effects(key.x, key.given)
-            ]
-            if item.table:
-                features = [
-                    _Feature(None, *pair) for pair in item.table.estimate_effects(key.x, key.y, key.given)
-                ]
-            if not groups:
-                groups = [[feature] for feature in features]
-                continue
-            for group in groups:
-                group += [other for other in features if self._is_same_feature(key.x, group[0], other)]
-        features, notable_effect = [], compute_notable_effect(self._summary, key.x, key.y)
-        for group in groups:
-            estimate = merge_estimates([item.estimate for item in group])
-            is_contradicted = is_contradicted_by_exports(
-                estimate, self._site_indices, self._is_export, notable_effect
-            )
-            features.append(
-                group[0]._replace(
-                    estimate=group_by_site(estimate, self._site_indices), is_contradicted=is_contradicted
-                )
-            )
-        tests = [
-            Test(
-                key,
-                judge_estimate(item, notable_effect),
-                item.effect,
-                item.error,
-                item.noise_error,
-                item.lack_of_fit,
-                (index, 0),
-            )
-            for index, (_, _, item, _) in enumerate(features)
+    def _decide_features(self, keys: Sequence[TestKey | None]) -> tuple[_Decisions, Estimates]:
+        """The estimates have one column for each site."""
+        sources, estimates = self._estimate_features(keys)
+        if self._other_plans:
+            sources, estimates = self._merge_substitutes(keys, sources, estimates)
+        columns = [
+            (item.row, *key.pair, item.response_position) for item in sources if (key := keys[item.row])
         ]
-        return features[select_deciding_test(tests).positions[0]] if tests else None
+        rows, x, y, response_positions = np.array(columns, np.int64).reshape(-1, 4).T
+        notable_effects, by_site = (
+            self._summary.notable_effects[x, y],
+            estimates.group_by_site(self._site_indices),
+        )
+        best = select_deciding_rows(rows, by_site, notable_effects)
+        is_contradicted = find_contradicted_rows(
+            estimates.select_rows(best), self._site_indices, self._is_export, notable_effects[best]
+        )
+        decisions = _Decisions(rows[best], x[best], y[best], response_positions[best], is_contradicted)
+        return decisions, by_site.select_rows(best)
+
+    def _estimate_features(self, keys: Sequence[TestKey | None]) -> tuple[list[_Source], Estimates]:
+        """Return the estimates of all tested features in the order of `keys`, with the source of each."""
+        tests, test_sources, table_estimates, table_sources = [], [], [], []
+        for row, key in enumerate(keys):
+            if key is None or key.regression is None:
+                continue
+            own = self.regressions[key.regression]
+            for plan_index, item in enumerate((own, *self._find_substitutes(key, own.regression))):
+                for fit in item.fits:
+                    if test := fit.prepare_test(key.x, key.given):
+                        tests.append(test)
+                        test_sources.append(
+                            _Source(row, fit.family, fit.family.response.position, plan_index)
+                        )
+                for position, estimate in item.table.estimate_effects(*key[:3]) if item.table else ():
+                    table_estimates.append(estimate)
+                    table_sources.append(_Source(row, None, position, plan_index))
+        owners, estimates = estimate_effects(tests, len(self._strata), self._pool.map)
+        sources = [test_sources[index] for index in owners.tolist()] + table_sources
+        order = np.argsort([item.row for item in sources], kind="stable")
+        estimates = concatenate_estimates([estimates, stack_estimates(table_estimates, len(self._strata))])
+        return [sources[index] for index in order.tolist()], estimates.select_rows(order)
+
+    def _merge_substitutes(
+        self, keys: Sequence[TestKey | None], sources: Sequence[_Source], estimates: Estimates
+    ) -> tuple[list[_Source], Estimates]:
+        """Pool each feature of a test's own regression with the same feature of its substitutes.
+
+        If its own has no estimate, the first substitute with one takes its role.
+        """
+        groups: list[list[int]] = []
+        for row, items in groupby(range(len(sources)), lambda index: sources[index].row):
+            indices, key = list(items), keys[row]
+            assert key
+            leading = [
+                index for index in indices if sources[index].plan_index == sources[indices[0]].plan_index
+            ]
+            for first in leading:
+                groups.append([first])
+                groups[-1] += [
+                    other
+                    for other in indices[len(leading) :]
+                    if self._is_same_feature(
+                        key.x,
+                        *((sources[index], int(estimates.positions[index])) for index in (first, other)),
+                    )
+                ]
+        merged = estimates.select_rows(np.array([group[0] for group in groups], np.int64))
+        for row, group in enumerate(groups):
+            if len(group) > 1:
+                merged.store_rows(np.array([row]), merge_estimates(estimates.select_rows(np.array(group))))
+        return [sources[group[0]] for group in groups], merged
 
     def _find_substitutes(self, key: TestKey, regression: Regression) -> Iterator[FittedRegression]:
         """A member that `regression` lacks would have to be removed from the fit, however strong it is."""
@@ -261,54 +303,56 @@ class FamilyEngine:
             # A regression that tests the variable has the complete cases that its test needs.
             yield from [item for item in matches if key.x in item.regression.tested][:1]
 
-    def _is_same_feature(self, x: int, first: _Feature, second: _Feature) -> bool:
-        """The polynomials of an ordered variable depend a little on its level shares, and count as equal."""
+    def _is_same_feature(self, x: int, *features: tuple[_Source, int]) -> bool:
+        """Each of two `features` has a position in the basis of `x`. The polynomials of an ordered variable
+        depend a little on its level shares, and count as equal.
+        """
 
         def identify_feature(family: IndexedFamily, feature_id: FeatureId) -> object:
             feature = family.bases[feature_id.variable].features[feature_id.position]
             is_ordered = isinstance(feature, Levels) and not self._summary.is_categorical(feature_id.variable)
             return feature_id.position if is_ordered else feature
 
-        if not first.family or not second.family:
-            return (first.response_position, first.estimate.position) == (
-                second.response_position,
-                second.estimate.position,
-            )
-        identities = [
+        first, second = (
             (
-                identify_feature(family, FeatureId(x, item.position)),
+                identify_feature(family, FeatureId(x, position)),
                 identify_feature(family, family.response),
                 family.query.link,
             )
-            for family, item in ((first.family, first.estimate), (second.family, second.estimate))
-        ]
-        return identities[0] == identities[1]
-
-    def _build_record(self, key: TestKey, feature: _Feature) -> Records:
-        record = build_record(feature.estimate, compute_notable_effect(self._summary, key.x, key.y))
-        if self._summary.is_truncated(key.x, key.y):
-            record["limitations"] |= CANNOT_SEPARATE
-        if feature.is_contradicted:
-            record["limitations"] |= CANNOT_CONFIRM
-            record["sign_free_effect"] = np.minimum(record["sign_free_effect"], parameters.MIN_EFFECT / 2)
-        positions = feature.estimate.position, feature.response_position
-        record["x_position"], record["y_position"] = positions if key.x < key.y else positions[::-1]
-        return record
-
-    def _describe_site(self, estimate: Estimate, row: int, others: Estimate | None) -> SiteEffect:
-        effect, misfit = float(estimate.site_effects[row]), estimate.lack_of_fit
-        margin = INTERVAL_Z * float(estimate.site_errors[row]) + misfit
-        other_effect, other_margin = (
-            (abs(others.effect), INTERVAL_Z * others.error + misfit) if others else (0.0, 1.0)
+            if family
+            else (response_position, position)
+            for (_, family, response_position, _), position in features
         )
-        return SiteEffect(
-            site=self._roster.sites[estimate.strata[row]].name,
-            effect=min(max(effect, -1.0), 1.0),
-            effect_lower=min(max(effect - margin, -1.0), 1.0),
-            effect_upper=min(max(effect + margin, -1.0), 1.0),
-            misfit=misfit,
-            record_count=float(max(round(estimate.record_counts[row]), 0)),
-            effect_without_site=other_effect,
-            effect_lower_without_site=max(other_effect - other_margin, 0.0),
-            effect_upper_without_site=min(other_effect + other_margin, 1.0),
+        return first == second
+
+    def _build_records(self, decisions: _Decisions, estimates: Estimates) -> Records:
+        _, x, y, response_positions, is_contradicted = decisions
+        records = build_records(estimates, self._summary.notable_effects[x, y])
+        records["limitations"][self._summary.is_truncated[x, y]] |= CANNOT_SEPARATE
+        records["limitations"][is_contradicted] |= CANNOT_CONFIRM
+        limits = np.where(is_contradicted, parameters.MIN_EFFECT / 2, np.inf)
+        records["sign_free_effect"] = np.minimum(records["sign_free_effect"], limits)
+        records["x_position"] = np.where(x < y, estimates.positions, response_positions)
+        records["y_position"] = np.where(x < y, response_positions, estimates.positions)
+        return records
+
+    def _describe_sites(
+        self, own: Estimates, sites: Indices, others: Estimates | None
+    ) -> tuple[SiteEffect, ...]:
+        """`own` and `others` have one row for each of `sites`: with it, and without it."""
+        effects, misfits = own.site_effects[0, sites], own.misfits
+        margins = INTERVAL_Z / np.sqrt(own.site_precisions[0, sites]) + misfits
+        other_effects = np.abs(others.effects) if others else np.zeros(len(sites))
+        other_margins = INTERVAL_Z * others.errors + misfits if others else 1.0
+        columns = [
+            *np.clip([effects, effects - margins, effects + margins], -1, 1),
+            misfits,
+            np.maximum(own.record_counts[0, sites].round(), 0) + 0.0,
+            other_effects,
+            np.maximum(other_effects - other_margins, 0),
+            np.minimum(other_effects + other_margins, 1),
+        ]
+        names = (self._roster.sites[index].name for index in sites.tolist())
+        return tuple(
+            SiteEffect(name, *row) for name, row in zip(names, np.transpose(columns).tolist(), strict=True)
         )

@@ -2,7 +2,9 @@
 
 import math
 from collections.abc import Iterable, Sequence
+from functools import cached_property
 from itertools import combinations
+from typing import NamedTuple
 
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.damping import Pool
@@ -21,101 +23,145 @@ _MIN_MEASURED_SHARE = 0.1
 _MIN_LEVEL_CORRELATION = 0.05
 
 
-def list_uncertain_groups(
-    summary: Summary, family: IndexedFamily, given: frozenset[int], adjusted: Sequence[int]
-) -> Iterable[tuple[float, set[int]]]:
-    """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
-    bases, term_variables = family.bases, family.term_variables
-    curves, last_curves, interactions, directions = set(), set(), set(), set()
-    strong_products = set()
-    for index in adjusted[1:]:
-        variable, position = family.terms[index][0]
-        basis = bases[variable]
-        if is_strong_product(family.terms[index], family.coefficients[index]):
-            strong_products.add(index)
-        elif len(family.terms[index]) > 1:
-            interactions.add(index)
-        elif basis.is_truncated and position > basis.main_count:
-            curves.add(index)
-            if position >= len(basis.features) - 2:
-                last_curves.add(index)
-        elif basis.is_truncated and summary.is_categorical(variable):
-            directions.add(index)
-    # A product's weight is about that of its factors' effects, and a family has the largest few.
-    strengths = dict.fromkeys(sorted(given), 0.0)
-    for index in adjusted:
-        if len(term := family.terms[index]) == 1 and term[0].variable in given:
-            strengths[term[0].variable] += family.coefficients[index] ** 2
-    weights = {frozenset((a, b)): strengths[a] * strengths[b] for a, b in combinations(strengths, 2)}
-    weights |= dict.fromkeys((term_variables[index] for index in sorted(strong_products)), 0.0)
-    pairs = {term_variables[index] for index in interactions}
-    total, included = (
-        sum(weights.values()),
-        sum(value for pair, value in weights.items() if pair in pairs),
-    )
-    groups = (
-        (
-            parameters.HELD_OUT_RATIO
-            + min((total - included) / (included + 1e-12), _MAX_OMITTED_PRODUCT_RATIO),
-            interactions,
-        ),
-        (parameters.STRONG_PRODUCT_RATIO, strong_products),
-        (parameters.HELD_OUT_RATIO, curves),
-        (parameters.LAST_CURVE_RATIO, last_curves),
-        (parameters.HELD_OUT_RATIO, directions),
-    )
-    yield from ((ratio, group) for ratio, group in groups if group)
-    yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
-    for variable in sorted(given - family.required):
-        share = max(
-            summary.observed_shares[[family.response.variable, *family.required], variable].max(),
-            0.02,
+class _TermGroups(NamedTuple):
+    """Indices of a family's terms."""
+
+    strong_products: set[int]
+    interactions: set[int]
+    curves: set[int]
+    last_curves: set[int]
+    directions: set[int]
+    irregular_contrasts: set[int]
+
+
+class LackOfFit:
+    """The lack of fit of one family's tests."""
+
+    def __init__(self, summary: Summary, family: IndexedFamily) -> None:
+        self._summary, self._family = summary, family
+        # By conditioner and set.
+        self._child_correlations: dict[tuple[int, frozenset[int]], float] = {}
+
+    @cached_property
+    def _groups(self) -> _TermGroups:
+        family, groups = self._family, _TermGroups._make(set() for _ in _TermGroups._fields)
+        for index, term in enumerate(family.terms[1:], 1):
+            variable, position = term[0]
+            basis = family.bases[variable]
+            if is_strong_product(term, family.query.coefficients[index]):
+                groups.strong_products.add(index)
+            elif len(term) > 1:
+                groups.interactions.add(index)
+            elif basis.is_truncated and position > basis.main_count:
+                groups.curves.add(index)
+                if position >= len(basis.features) - 2:
+                    groups.last_curves.add(index)
+            elif basis.is_truncated and self._summary.is_categorical(variable):
+                groups.directions.add(index)
+            if len(term) == 1 and basis.is_irregular:
+                groups.irregular_contrasts.add(index)
+        return groups
+
+    @cached_property
+    def _observed_shares(self) -> dict[int, float]:
+        """By optional variable: the share of the complete cases that have it."""
+        family = self._family
+        optional = sorted(family.variables - family.required)
+        shares = self._summary.observed_shares[[family.response.variable, *family.required]][:, optional]
+        return dict(zip(optional, shares.max(axis=0).tolist(), strict=True))
+
+    def list_uncertain_groups(
+        self, given: frozenset[int], adjusted: Sequence[int]
+    ) -> Iterable[tuple[float, set[int]]]:
+        """Yield groups of terms, each with the multiple of its adjustment that may remain as bias."""
+        strong_products, interactions, curves, last_curves, directions, _ = (
+            group.intersection(adjusted) for group in self._groups
         )
-        if share < 0.99:
-            yield (
-                parameters.IMPUTATION_RATIO * (1 - share) / share,
-                {index for index in adjusted if variable in term_variables[index]},
-            )
+        omitted_ratio = self._measure_omitted_products(given, adjusted, strong_products, interactions)
+        groups = (
+            (parameters.HELD_OUT_RATIO + min(omitted_ratio, _MAX_OMITTED_PRODUCT_RATIO), interactions),
+            (parameters.STRONG_PRODUCT_RATIO, strong_products),
+            (parameters.HELD_OUT_RATIO, curves),
+            (parameters.LAST_CURVE_RATIO, last_curves),
+            (parameters.HELD_OUT_RATIO, directions),
+        )
+        yield from ((ratio, group) for ratio, group in groups if group)
+        yield parameters.ADJUSTMENT_RATIO, set(adjusted[1:])
+        for variable in sorted(given & self._observed_shares.keys()):
+            if (share := max(self._observed_shares[variable], 0.02)) < 0.99:
+                yield (
+                    parameters.IMPUTATION_RATIO * (1 - share) / share,
+                    {index for index in adjusted if variable in self._family.term_variables[index]},
+                )
 
+    def _measure_omitted_products(
+        self,
+        given: frozenset[int],
+        adjusted: Sequence[int],
+        strong_products: set[int],
+        interactions: set[int],
+    ) -> float:
+        """Return the weight of the products that the family lacks, over that of `interactions`.
 
-def predict_omitted_path(
-    summary: Summary, family: IndexedFamily, variable: int, given: frozenset[int]
-) -> float:
-    """Return the part of the paths through `given` that sparse values, clipped tails and merged levels leave.
+        A product's weight is about that of its factors' effects, and a family has the largest few.
+        """
+        if not interactions:
+            return 0.0
+        family, strengths = self._family, dict.fromkeys(sorted(given), 0.0)
+        for index in adjusted:
+            if len(term := family.terms[index]) == 1 and term[0].variable in given:
+                strengths[term[0].variable] += family.query.coefficients[index] ** 2
+        strong_pairs, pairs = (
+            {tuple(sorted(family.term_variables[index])) for index in group}
+            for group in (strong_products, interactions)
+        )
+        omitted = included = 0.0
+        for pair in combinations(strengths, 2):
+            if pair not in strong_pairs:
+                weight = strengths[pair[0]] * strengths[pair[1]]
+                omitted, included = (
+                    (omitted, included + weight) if pair in pairs else (omitted + weight, included)
+                )
+        return omitted / (included + 1e-12)
 
-    What they omit need not have the sign of the path that the features show.
-    """
-    child, total = family.response.variable, 0.0
-    for item in sorted(given & family.variables - family.required):
+    def predict_omitted_path(self, variable: int, given: frozenset[int]) -> float:
+        """Return the part of the paths through `given` that sparse values, clipped tails and merged levels
+        leave. What they omit need not have the sign of the path that the features show.
+        """
+        summary, family, total = self._summary, self._family, 0.0
+        child, members = family.response.variable, sorted(given & family.variables)
         # The terms of a variable that few records have are too noisy to measure its path.
-        if summary.observed_shares[[child, *family.required], item].max() < _MIN_MEASURED_SHARE:
-            total += parameters.IMPUTATION_RATIO * abs(compute_shifts(summary, variable, child, given)[item])
-    for item in sorted(given & family.variables):
-        share = family.bases[item].omitted_share
-        if not family.bases[item].is_truncated or share < _MIN_OMITTED_SHARE:
-            continue
-        first, second = (
-            min(compute_norm(compute_correlations(summary, end, item, given - {item})[0]), 0.95)
-            for end in (variable, child)
-        )
-        path = share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
-        if not summary.is_categorical(item):
-            total += parameters.CLIPPED_TAIL_RATIO * path
-        elif min(first, second) > _MIN_LEVEL_CORRELATION:
-            # Where most records have a merged level, the few others say little about the size of its effect.
-            total += parameters.MERGED_LEVEL_RATIO * path + (share / (1 + share)) ** 2
-    return float(total)
+        if sparse := [item for item in members if self._observed_shares.get(item, 1) < _MIN_MEASURED_SHARE]:
+            for shift in compute_shifts(summary, variable, child, given)[sparse].tolist():
+                total += parameters.IMPUTATION_RATIO * abs(shift)
+        for item in members:
+            share = family.bases[item].omitted_share
+            if not family.bases[item].is_truncated or share < _MIN_OMITTED_SHARE:
+                continue
+            if (item, given) not in self._child_correlations:
+                self._child_correlations[item, given] = self._measure_correlation(child, item, given)
+            first, second = (
+                self._measure_correlation(variable, item, given),
+                self._child_correlations[item, given],
+            )
+            path = share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
+            if not summary.is_categorical(item):
+                total += parameters.CLIPPED_TAIL_RATIO * path
+            elif min(first, second) > _MIN_LEVEL_CORRELATION:
+                # Where most records have a merged level, the few others say little about its effect.
+                total += parameters.MERGED_LEVEL_RATIO * path + (share / (1 + share)) ** 2
+        return total
 
+    def _measure_correlation(self, end: int, member: int, given: frozenset[int]) -> float:
+        correlations = compute_correlations(self._summary, end, member, given - {member})
+        return min(float(compute_norm(correlations[0])), 0.95)
 
-def predict_damped_path(family: IndexedFamily, pool: Pool, adjusted: Sequence[int]) -> float:
-    """Return the variance that the damped contrasts of irregular conditioners add to the linear predictor.
-
-    The tested variable may depend on them as much as the child does, and no answer shows how much.
-    """
-    indices = [
-        index
-        for index in adjusted[1:]
-        if len(term := family.terms[index]) == 1 and family.bases[term[0].variable].is_irregular
-    ]
-    ratios = pool.diagonal[indices] ** 2 / (4 * len(adjusted) * (pool.factors[indices] ** 2) ** 2)
-    return parameters.DAMPED_CONTRAST_RATIO * float((family.coefficients[indices] ** 2 / (1 + ratios)).sum())
+    def predict_damped_path(self, pool: Pool, adjusted: Sequence[int]) -> float:
+        """Return the variance that the damped contrasts of irregular conditioners add to the linear
+        predictor. The tested variable may depend on them as much as the child does, and no answer shows that.
+        """
+        if not (indices := sorted(self._groups.irregular_contrasts.intersection(adjusted))):
+            return 0.0
+        ratios = pool.diagonal[indices] ** 2 / (4 * len(adjusted) * (pool.factors[indices] ** 2) ** 2)
+        squares = self._family.coefficients[indices] ** 2
+        return parameters.DAMPED_CONTRAST_RATIO * float((squares / (1 + ratios)).sum())

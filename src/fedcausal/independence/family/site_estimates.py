@@ -1,14 +1,17 @@
-"""Combines the estimates of cohorts and of sites, and converts them to test records."""
-
-from collections.abc import Sequence
+"""Judges the estimates of family tests by their sites' own effects, and converts them to test records."""
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.added_cohorts import compute_difference_deviations
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.statistic import Estimate
-from fedcausal.independence.family.verdicts import convert_chi_square, judge_estimate, judge_interval
+from fedcausal.independence.family.estimates import (
+    Estimates,
+    convert_chi_square,
+    estimate_between_variances,
+    sum_columns,
+)
+from fedcausal.independence.family.verdicts import judge_intervals
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO
 from fedcausal.independence.records import (
@@ -22,136 +25,128 @@ from fedcausal.protocol.tester import Verdict
 
 # Two sites cannot show which of them is the exception.
 _MIN_OUTLIER_SITE_COUNT = 3
+# A sum of many squared z-scores exposes any error in their variances, which may be this factor too low.
+_VARIANCE_TOLERANCE = 1.25
 
 
-def merge_estimates(estimates: Sequence[Estimate]) -> Estimate:
-    """Pool the estimates of one feature from disjoint cohorts, which answered different plans."""
-    if len(estimates) == 1:
-        return estimates[0]
-    effects, errors, noise_errors, misfits = np.array(
-        [(item.effect, item.error, item.noise_error, item.lack_of_fit) for item in estimates]
-    ).T
-    effect, error = pool_effects(effects, errors)
-    shares = 1 / errors**2 / (1 / errors**2).sum()
-    return estimates[0]._replace(
-        effect=effect,
-        error=error,
-        noise_error=float(np.sqrt(((shares * noise_errors) ** 2).sum())),
-        lack_of_fit=float((shares * misfits).sum()),
-        site_effects=np.concatenate([item.site_effects for item in estimates]),
-        site_errors=np.concatenate([item.site_errors for item in estimates]),
-        strata=np.concatenate([item.strata for item in estimates]),
-        record_counts=np.concatenate([item.record_counts for item in estimates]),
-    )
+def judge_estimates(estimates: Estimates, notable_effects: Floats) -> Indices:
+    """Return `Verdict` codes of the mean effect, and of the sites' own effects, which may cancel in it."""
+    verdicts, counts = _judge_means(estimates, notable_effects), estimates.site_counts
+    limits = np.maximum(estimates.misfits, parameters.MIN_EFFECT)[:, None]
+    squares = np.maximum(np.abs(estimates.site_effects) - limits, 0) ** 2 * estimates.site_precisions
+    # The zeros of the absent sites come first.
+    sums = (np.sort(squares, axis=1) / _VARIANCE_TOLERANCE).cumsum(axis=1)
+    is_heterogeneous = convert_chi_square(sums[:, -1], counts) >= parameters.DEPENDENT_Z
+    # A partial conjunction test (Benjamini and Heller, Biometrics 2008): most sites show an effect of
+    # any sign.
+    lower_sums = sums[np.arange(len(sums)), -1 - counts // 2]
+    is_replicated = convert_chi_square(lower_sums, (counts + 1) // 2) > parameters.INDEPENDENT_Z
+    site_verdicts = np.where(is_replicated, Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
+    return np.where(is_heterogeneous & (verdicts != Verdict.DEPENDENT), site_verdicts, verdicts)
 
 
-def group_by_site(estimate: Estimate, site_indices: Indices) -> Estimate:
-    """Return one row for each site, whose index replaces those of its cohorts in `strata`."""
-    sites, rows = np.unique(site_indices[estimate.strata], return_inverse=True)
-    weights = 1 / estimate.site_errors**2
-    precisions = np.bincount(rows, weights)
-    return estimate._replace(
-        site_effects=np.bincount(rows, weights * estimate.site_effects) / precisions,
-        site_errors=1 / np.sqrt(precisions),
-        strata=sites,
-        record_counts=np.bincount(rows, estimate.record_counts).astype(np.float64),
-    )
+def select_deciding_rows(owners: Indices, estimates: Estimates, notable_effects: Floats) -> Indices:
+    """Of the features of each of the ascending `owners`, return the row of the most dependent, or of the
+    first if all are independent.
+    """
+    verdicts, sizes = judge_estimates(estimates, notable_effects), np.abs(estimates.effects)
+    is_first = np.diff(owners, prepend=-1) > 0
+    # Only the first feature has to be precise.
+    is_match = is_first | (sizes > parameters.INDEPENDENT_Z * estimates.errors)
+    is_match &= verdicts != Verdict.INDEPENDENT
+    net_z_scores = np.where(is_match, (sizes - estimates.misfits) / estimates.errors, 0)
+    return np.lexsort((-net_z_scores, ~(is_match & (verdicts == Verdict.DEPENDENT)), ~is_match, owners))[
+        is_first
+    ]
 
 
-def is_contradicted_by_exports(
-    estimate: Estimate, site_indices: Indices, is_export: NDArray[np.bool_], notable_effect: float
-) -> bool:
-    """Return whether the full exports show no effect, and less than all cohorts do."""
-    is_kept = is_export[estimate.strata]
-    if is_kept.all() or not is_kept.any():
-        return False
+def find_contradicted_rows(
+    estimates: Estimates, site_indices: Indices, is_export: NDArray[np.bool_], notable_effects: Floats
+) -> NDArray[np.bool_]:
+    """Return where the full exports show no effect, and less than all cohorts do. Columns are strata."""
+    is_present = estimates.site_precisions > 0
+    is_contradicted = np.asarray((is_present & is_export).any(axis=1) & (is_present & ~is_export).any(axis=1))
+    if not len(rows := np.flatnonzero(is_contradicted)):
+        return is_contradicted
+    estimates = estimates.select_rows(rows)
     exports, sites = (
-        group_by_site(_select_rows(estimate, is_kept), site_indices),
-        group_by_site(estimate, site_indices),
+        item.group_by_site(site_indices) for item in (estimates.select_sites(is_export), estimates)
     )
-    rows = np.searchsorted(sites.strata, exports.strata)
-    deviations = compute_difference_deviations(sites.site_errors[rows], exports.site_errors)
-    z_score = convert_chi_square(((sites.site_effects[rows] - exports.site_effects) / deviations) ** 2)
-    return (
-        z_score > parameters.INDEPENDENT_Z and judge_estimate(exports, notable_effect) == Verdict.INDEPENDENT
+    has_export = exports.site_precisions > 0
+    deviations = compute_difference_deviations(
+        *(1 / np.sqrt(np.where(has_export, item.site_precisions, 1)) for item in (sites, exports))
     )
-
-
-def omit_site(estimate: Estimate, row: int) -> Estimate | None:
-    """Return the estimate of the other sites, with the same lack of fit, or None if there is no other."""
-    is_kept = np.arange(len(estimate.strata)) != row
-    return _select_rows(estimate, is_kept) if is_kept.any() else None
-
-
-def _select_rows(estimate: Estimate, is_kept: NDArray[np.bool_]) -> Estimate:
-    effects, errors = estimate.site_effects[is_kept], estimate.site_errors[is_kept]
-    effect, error = pool_effects(effects, errors)
-    precision_ratio = (1 / estimate.site_errors**2).sum() / (1 / errors**2).sum()
-    return estimate._replace(
-        effect=effect,
-        error=error,
-        noise_error=estimate.noise_error * float(np.sqrt(precision_ratio)),
-        site_effects=effects,
-        site_errors=errors,
-        strata=estimate.strata[is_kept],
-        record_counts=estimate.record_counts[is_kept],
+    squares = ((sites.site_effects - exports.site_effects) / deviations) ** 2 * has_export
+    is_different = convert_chi_square(sum_columns(squares), exports.site_counts) > parameters.INDEPENDENT_Z
+    is_contradicted[rows] = is_different & (
+        judge_estimates(exports, notable_effects[rows]) == Verdict.INDEPENDENT
     )
+    return is_contradicted
 
 
-def build_record(estimate: Estimate, notable_effect: float) -> Records:
-    """Return one record, without its positions. Under the default thresholds it gets `judge_estimate`."""
-    record, overall, verdict = np.zeros(1, RECORD_DTYPE), estimate, judge_estimate(estimate, notable_effect)
-    record["all_sites_effect"] = abs(overall.effect)
-    record["all_sites_z_score"] = abs(overall.effect) / overall.error
-    if verdict == Verdict.INCONCLUSIVE and (outlier := _find_outlier(overall, notable_effect)):
-        (row, estimate), verdict = outlier, Verdict.INDEPENDENT
-        record["all_sites_effect"] = excess = abs(overall.site_effects[row]) - overall.lack_of_fit
-        record["all_sites_z_score"] = excess / overall.site_errors[row]
-    effect, error, sizes = abs(estimate.effect), estimate.error, np.abs(estimate.site_effects)
-    interval_verdict = judge_interval(
-        effect, error, estimate.noise_error, estimate.lack_of_fit, notable_effect
+def build_records(overall: Estimates, notable_effects: Floats) -> Records:
+    """Return records without positions. Under the default thresholds they get `judge_estimates`."""
+    records, verdicts = (
+        np.zeros(len(notable_effects), RECORD_DTYPE),
+        judge_estimates(overall, notable_effects),
     )
-    if verdict == Verdict.DEPENDENT != interval_verdict:
-        record["sign_free_effect"], record["component"] = np.median(sizes), 1
-    elif verdict != interval_verdict:
-        record["limitations"] = CANNOT_CONFIRM if interval_verdict == Verdict.DEPENDENT else CANNOT_SEPARATE
-    between_variance = _estimate_between_variance(estimate.site_effects, estimate.site_errors)
-    is_credible = sizes - estimate.lack_of_fit > parameters.DEPENDENT_Z * estimate.site_errors
-    record["effect"], record["z_score"], record["standard_error"] = effect, effect / error, error
-    record["misfit"], record["slope_ratio"] = estimate.lack_of_fit, coarsen_values(estimate.slope_ratio)
-    record["record_count"], record["site_count"] = overall.record_counts.sum(), len(overall.strata)
-    record["heterogeneity"] = between_variance / max(between_variance + effect * effect, 1e-30)
-    record["noise_share"] = min(estimate.noise_error / error, 1) ** 2
-    record["has_opposite_signs"] = len(np.unique(np.sign(estimate.site_effects[is_credible]))) > 1
-    record["notable_effect"], record["is_negative"] = notable_effect, estimate.effect < 0
-    return record
+    records["all_sites_effect"] = np.abs(overall.effects)
+    records["all_sites_z_score"] = np.abs(overall.effects) / overall.errors
+    rows, columns, others = _find_outliers(overall, verdicts, notable_effects)
+    estimates, verdicts[rows] = overall.select_rows(np.arange(len(records))), Verdict.INDEPENDENT
+    estimates.store_rows(rows, others)
+    excesses = np.abs(overall.site_effects[rows, columns]) - overall.misfits[rows]
+    records["all_sites_effect"][rows] = excesses
+    records["all_sites_z_score"][rows] = excesses * np.sqrt(overall.site_precisions[rows, columns])
+
+    effects, errors, sizes = np.abs(estimates.effects), estimates.errors, np.abs(estimates.site_effects)
+    mean_verdicts, counts = _judge_means(estimates, notable_effects), estimates.site_counts
+    is_sign_free = (verdicts == Verdict.DEPENDENT) & (mean_verdicts != Verdict.DEPENDENT)
+    # The zeros of the absent sites come first.
+    middles = np.take_along_axis(np.sort(sizes, axis=1), -(np.column_stack([counts + 1, counts + 2]) // 2), 1)
+    records["sign_free_effect"], records["component"] = middles.mean(axis=1) * is_sign_free, is_sign_free
+    limitations = np.where(mean_verdicts == Verdict.DEPENDENT, CANNOT_CONFIRM, CANNOT_SEPARATE)
+    records["limitations"] = limitations * ((verdicts != mean_verdicts) & ~is_sign_free)
+    between_variances = estimate_between_variances(estimates.site_effects, estimates.site_precisions)
+    credible_effects = estimates.site_effects * (_compute_site_z_scores(estimates) > parameters.DEPENDENT_Z)
+    records["effect"], records["z_score"], records["standard_error"] = effects, effects / errors, errors
+    records["misfit"], records["slope_ratio"] = estimates.misfits, coarsen_values(estimates.slope_ratios)
+    records["record_count"], records["site_count"] = sum_columns(overall.record_counts), overall.site_counts
+    records["heterogeneity"] = between_variances / np.maximum(between_variances + effects**2, 1e-30)
+    records["noise_share"] = np.minimum(estimates.noise_errors / errors, 1) ** 2
+    records["has_opposite_signs"] = (credible_effects > 0).any(axis=1) & (credible_effects < 0).any(axis=1)
+    records["notable_effect"], records["is_negative"] = notable_effects, estimates.effects < 0
+    return records
 
 
-def _find_outlier(estimate: Estimate, notable_effect: float) -> tuple[int, Estimate] | None:
-    """Return the row of the only site with a dependence, if the others exclude an effect of its size."""
-    excesses = np.abs(estimate.site_effects) - estimate.lack_of_fit
-    z_scores = excesses / estimate.site_errors
-    row = int(z_scores.argmax())
-    if len(z_scores) < _MIN_OUTLIER_SITE_COUNT or z_scores[row] < parameters.DEPENDENT_Z:
-        return None
-    others = omit_site(estimate, row)
-    if others is None or judge_estimate(others, notable_effect) != Verdict.INDEPENDENT:
-        return None
-    upper = abs(others.effect) + others.lack_of_fit + parameters.INDEPENDENT_Z * others.error
-    return (row, others) if upper < min(OUTLIER_RATIO * excesses[row], notable_effect) else None
+def _find_outliers(
+    estimates: Estimates, verdicts: Indices, notable_effects: Floats
+) -> tuple[Indices, Indices, Estimates]:
+    """Return the rows in which only one site has a dependence, and the others exclude an effect of its size.
+
+    Also return the column of that site, and the estimates of the others.
+    """
+    z_scores = _compute_site_z_scores(estimates)
+    rows = np.flatnonzero(
+        (verdicts == Verdict.INCONCLUSIVE)
+        & (estimates.site_counts >= _MIN_OUTLIER_SITE_COUNT)
+        & (z_scores.max(axis=1) >= parameters.DEPENDENT_Z)
+    )
+    columns, notable_effects = z_scores[rows].argmax(axis=1), notable_effects[rows]
+    others = estimates.select_rows(rows).omit_sites(columns)
+    excesses = np.abs(estimates.site_effects[rows, columns]) - others.misfits
+    uppers = np.abs(others.effects) + others.misfits + parameters.INDEPENDENT_Z * others.errors
+    is_outlier = uppers < np.minimum(OUTLIER_RATIO * excesses, notable_effects)
+    is_outlier &= judge_estimates(others, notable_effects) == Verdict.INDEPENDENT
+    return rows[is_outlier], columns[is_outlier], others.select_rows(is_outlier)
 
 
-def _estimate_between_variance(effects: Floats, errors: Floats) -> float:
-    """DerSimonian and Laird (Controlled Clinical Trials, 1986)."""
-    precisions = 1 / errors**2
-    shares = precisions / precisions.sum()
-    excess = (precisions * (effects - (shares * effects).sum()) ** 2).sum() - (len(effects) - 1)
-    return float(max(excess, 0) / (precisions.sum() * max(1 - (shares**2).sum(), 0.1)))
+def _compute_site_z_scores(estimates: Estimates) -> Floats:
+    """Return each site's z-score beyond the lack of fit."""
+    excesses = np.abs(estimates.site_effects) - estimates.misfits[:, None]
+    return np.asarray(excesses * np.sqrt(estimates.site_precisions))
 
 
-def pool_effects(effects: Floats, errors: Floats) -> tuple[float, float]:
-    """Return the precision-weighted mean, and its error with the variance between the rows."""
-    precisions = 1 / errors**2
-    shares = precisions / precisions.sum()
-    variance = 1 / precisions.sum() + (shares**2).sum() * _estimate_between_variance(effects, errors)
-    return float((shares * effects).sum()), float(np.sqrt(variance))
+def _judge_means(estimates: Estimates, notable_effects: Floats) -> Indices:
+    _, effects, errors, noise_errors, misfits, *_ = estimates
+    return np.asarray(judge_intervals(effects, errors, noise_errors, misfits, notable_effects))

@@ -1,9 +1,10 @@
 """The family test: a pure function of a family, its stored answers, a variable and a conditioning set."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
-from typing import NamedTuple
+from itertools import accumulate, chain
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -11,129 +12,108 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.damping import (
     MIN_RESIDUAL_SHARE,
     Pool,
-    estimate_remaining_steps,
-    measure_damping_bias,
-    orthogonalize,
     residualize,
     solve_filtered,
+    take_remaining_steps,
 )
-from fedcausal.independence.family.lack_of_fit import (
-    list_uncertain_groups,
-    predict_damped_path,
-    predict_omitted_path,
-)
+from fedcausal.independence.family.estimates import Estimates, sum_columns
+from fedcausal.independence.family.lack_of_fit import LackOfFit
+from fedcausal.independence.family.scores import SITE_VALUE_COUNT, Refits, SiteSums, evaluate_scores
 from fedcausal.independence.family.terms import IndexedFamily, Term
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.numerics.linear_algebra import compute_norm, multiply
-from fedcausal.queries.family.answer import FamilySums
+from fedcausal.queries.family.stacked_answers import StackedSums, get_entry_indices
 
-# A site damps more than the pool does, because its slopes are already near the pooled ones.
-_SITE_DAMPING = 1.5
 # A fit with this share of the noise factors has a quarter of the damping.
 _CHECK_DAMPING = 0.7
 # A term's information is about within this share of that of a feature with variance 1.
 _VARIANCE_TOLERANCE = 0.3
+_NO_TERMS = np.zeros(0, np.int64)
+# The tests of one task of a thread. Each takes about 10 microseconds for each site.
+_CHUNK_SIZE = 8
 
 
-class Estimate(NamedTuple):
-    """The effect of one feature, on the scale of a partial correlation."""
-
-    position: int
-    effect: float
-    # The standard error from sampling, noise and differences between sites, and that from the noise alone.
-    error: float
-    noise_error: float
-    lack_of_fit: float
-    # The regression coefficient for each unit of `effect`.
-    slope_ratio: float
-    site_effects: Floats
-    site_errors: Floats
-    # For each of those, the index of its answer, and its number of complete cases.
-    strata: Indices
-    record_counts: Floats
+class PreparedTest(NamedTuple):
+    # The leading arguments of `evaluate_scores`.
+    arguments: tuple[Pool, SiteSums, Indices, Floats, Indices, Refits]
+    # Of each tested feature, in its variable's basis.
+    positions: list[int]
+    # The contrasts of a categorical variable have tests even if the first has none.
+    needs_first_feature: bool
+    # The squared correlation that a coefficient of 1 gives a feature with variance 1.
+    correlation_scale: float
+    # The variance of the variable's first feature given the set, by the pooled matrix.
+    predicted_variance: float
+    # The lack of fit that no refit measures.
+    omitted_path: float
 
 
-def _is_usable(answer: FamilySums | None) -> bool:
-    return answer is not None and answer.information[0, 0] > 5 * answer.information_factors[0] ** 2
-
-
-def _estimate_overdispersion(answers: Sequence[FamilySums], fitted_total: float) -> float:
+def _estimate_overdispersion(answers: StackedSums, fitted_total: float) -> float:
     """Return the variance of a count's residuals over that of the Poisson model, plus its standard error."""
-    noise = compute_norm([item.residual_square_deviation for item in answers])
-    return float(max((math.fsum(item.residual_square_sum for item in answers) + noise) / fitted_total, 1.0))
+    noise = compute_norm(answers.residual_square_deviations)
+    return float(max((math.fsum(answers.residual_square_sums) + noise) / fitted_total, 1.0))
 
 
 class FamilyFit:
     """The answers of all sites to one family. Arrays have one row for each site with an answer."""
 
-    def __init__(self, summary: Summary, family: IndexedFamily, answers: Sequence[FamilySums | None]) -> None:
-        self.family, self._summary, size, child = family, summary, len(family.terms), family.response.variable
+    def __init__(
+        self, summary: Summary, family: IndexedFamily, strata: Indices, answers: StackedSums
+    ) -> None:
+        """`strata` has the stratum of each row of `answers`."""
+        self.family, self._summary, child = family, summary, family.response.variable
         # With a link: the derivative of the logarithm of a row's information by its predictor.
         self.variance_slope = 1 - 2 * summary.prevalences[child] if family.query.link == "logit" else 1.0
-        used = [item for item in answers if item and _is_usable(item)]
-        self._strata = np.array([index for index, item in enumerate(answers) if _is_usable(item)], np.int64)
-        self._record_counts = np.array([item.record_count for item in used])
-        self._is_released = np.array([item.is_pair_released for item in used], np.bool_).reshape(
-            -1, size, size
-        )
-        if not used:
+        used = np.flatnonzero(answers.information[:, 0] > 5 * answers.information_factors[:, 0] ** 2)
+        answers, self._entries = answers.select_rows(used), get_entry_indices(len(family.terms))
+        self._is_released, self._lack_of_fit = answers.is_pair_released, LackOfFit(summary, family)
+        # By the bytes of their sites, by their terms, and by their variable and set.
+        self._pools: dict[bytes, Pool] = {}
+        self._refits: dict[tuple[frozenset[int], tuple[int, ...]], Refits] = {}
+        self._response_variances: dict[frozenset[int], float] = {}
+        if not len(used):
             return
-        self._scores = np.array([item.scores for item in used])
-        self._information = np.array([item.information for item in used])
-        self._score_noises = np.array([item.score_deviations for item in used])
-        self._factors = np.array([item.information_factors for item in used])
-        totals, sums, sum_noises = self._information[:, 0, 0], self._scores[:, 0], self._score_noises[:, 0]
+        diagonals = answers.information[:, self._entries.diagonal()].astype(np.float64)
+        totals, sums, sum_noises = diagonals[:, 0], answers.scores[:, 0], answers.score_deviations[:, 0]
+        factors, ratios, dispersions = answers.information_factors, np.ones(len(used)), np.ones(len(used))
         if not family.is_linear:
             # With more events than the intercept predicts, the rows have proportionally more information.
             steps = sums * totals / (totals**2 + 10 * (totals + sum_noises**2))
             ratios = (1 + self.variance_slope * steps).clip(0.3, 3)
-            self._information *= ratios[:, None, None]
-            self._factors *= np.sqrt(ratios)[:, None]
-            self._dispersions = np.ones(len(used))
-            row_count = max(
-                sum(item.record_count for item in used), 4 * totals.sum() * summary.is_binary(child)
-            )
+            totals, factors = totals * ratios, factors * np.sqrt(ratios)[:, None]
+            row_count = max(sum(answers.record_counts.tolist()), 4 * totals.sum() * summary.is_binary(child))
             if not summary.is_binary(child):
-                self._dispersions *= _estimate_overdispersion(used, float((ratios * totals).sum()))
+                dispersions *= _estimate_overdispersion(answers, float((ratios * totals).sum()))
         else:
-            square_sums = np.array([item.residual_square_sum for item in used]) - sums**2 / totals
-            noises, row_count = np.array([item.residual_square_deviation for item in used]), totals.sum()
+            square_sums = answers.residual_square_sums - sums**2 / totals
+            noises, row_count = answers.residual_square_deviations, totals.sum()
             pooled = max(square_sums.sum(), compute_norm(noises), 1e-4 * row_count) / row_count
-            reliabilities = 1 / (1 + (10 * (noises / pooled + self._factors[:, 0] ** 2) / totals) ** 2)
-            self._dispersions = np.maximum(
-                pooled + reliabilities * (square_sums / totals - pooled), pooled / 10
-            )
-        self._weights = 1 / (self._dispersions + sum_noises**2 / totals)
-        # The squared correlation that a coefficient of 1 gives a feature with variance 1.
-        self._correlation_scale = float(totals.sum() ** 2 / row_count / (multiply(self._dispersions, totals)))
+            reliabilities = 1 / (1 + (10 * (noises / pooled + factors[:, 0] ** 2) / totals) ** 2)
+            dispersions = np.maximum(pooled + reliabilities * (square_sums / totals - pooled), pooled / 10)
+        self._weights = 1 / (dispersions + sum_noises**2 / totals)
+        self._correlation_scale = float(totals.sum() ** 2 / row_count / (multiply(dispersions, totals)))
         # A site rounds its features, so even an answer without noise has a least eigenvalue that counts.
-        self._filter_factors = np.sqrt(
-            self._factors**2
-            + 2e-5 * np.abs(self._information.diagonal(axis1=1, axis2=2))
-            + 1e-8 * totals[:, None]
+        roundings = 2e-5 * np.abs(diagonals * ratios[:, None])
+        self._sums = SiteSums(
+            strata=strata[used],
+            information=answers.information,
+            ratios=ratios,
+            scores=answers.scores,
+            score_noises=answers.score_deviations,
+            factors=factors,
+            filter_factors=np.ascontiguousarray(np.sqrt(factors**2 + roundings + 1e-8 * totals[:, None])),
+            dispersions=dispersions,
+            record_counts=answers.record_counts,
         )
 
     def list_terms(self, given: frozenset[int], tested: int | None = None) -> list[int]:
         """Return the indices of the terms that adjust for `given` in a test of the variable `tested`."""
         family = self.family
-        masks = {
-            index
-            for variable, index in family.mask_indices.items()
-            if variable in given or variable == tested
-        }
-        return sorted(
-            {
-                0,
-                *masks,
-                *(
-                    index
-                    for index, variables in enumerate(family.term_variables)
-                    if variables and variables <= given
-                ),
-            }
-        )
+        masks = (index for item, index in family.mask_indices.items() if item in given or item == tested)
+        own = (index for index, items in enumerate(family.term_variables) if items and items <= given)
+        return sorted({0, *masks, *own})
 
     def fit_coefficients(self, indices: list[int]) -> tuple[Floats, Floats] | None:
         """Return the pooled Newton step of the terms at `indices` when all others are dropped, and its
@@ -141,16 +121,17 @@ class FamilyFit:
         """
         if not len(self._is_released):
             return None
-        pool = self._pool_sites(np.arange(len(self._is_released)))
-        inverse = solve_filtered(
-            pool.information[np.ix_(indices, indices)], np.eye(len(indices)), pool.factors[indices]
-        )
+        pool, terms = self._pool_sites(np.arange(len(self._is_released))), np.array(indices)
+        inverse = np.eye(len(pool.scores))[terms]
+        solve_filtered(pool.information, pool.factors, 1.0, terms, inverse)
+        inverse = inverse[:, terms].T
         variances = np.abs(inverse.diagonal()) + multiply(
-            inverse**2, (pool.score_variances - pool.diagonal)[indices]
+            inverse**2, (pool.score_variances - pool.diagonal)[terms]
         )
-        variances = np.maximum(variances, (pool.score_variances / pool.diagonal**2)[indices])
-        differences = residualize(pool, self.family.coefficients, [], indices)[:, -1]
-        return estimate_remaining_steps(pool, indices, differences) - differences[indices], np.sqrt(variances)
+        variances = np.maximum(variances, (pool.score_variances / pool.diagonal**2)[terms])
+        [differences] = residualize(pool, 1.0, self.family.coefficients, _NO_TERMS, terms)
+        take_remaining_steps(pool, terms, differences)
+        return -differences[terms], np.sqrt(variances)
 
     @cached_property
     def term_effects(self) -> dict[Term, float]:
@@ -166,77 +147,63 @@ class FamilyFit:
             if term
         }
 
-    def estimate_effects(self, variable: int, given: frozenset[int]) -> list[Estimate]:
-        """Estimate the effect of each tested feature of `variable`, given `given` and its earlier
-        features.
-        """
-        tested_count = self.family.bases[variable].tested_count
-        tested = [
-            index
-            for index, term in enumerate(self.family.terms)
-            if len(term) == 1 and term[0].variable == variable and 0 <= term[0].position < tested_count
-        ]
-        adjusted, is_released = self.list_terms(given, variable), self._is_released
-        is_gated = is_released[:, tested[0]] < is_released[:, 0] & is_released[:, 0, tested[:1]]
-        adjusted = [
-            index for index in adjusted if len(self.family.terms[index]) < 2 or not is_gated[:, index].any()
-        ]
-        is_complete = is_released[:, 0, tested[0]] & ~is_gated[:, adjusted].any(axis=1)
-        is_fixed = self._predict_variance(self.family.response.variable, given) < MIN_RESIDUAL_SHARE
-        if is_fixed or not len(sites := np.flatnonzero(is_complete)):
-            return []
-        pool = self._pool_sites(sites)
-        weights = residualize(pool, self.family.coefficients, tested, adjusted)
-        kept, transform = orthogonalize(pool, tested, weights[:, :-1])
-        if not kept or (kept[0] and not self._summary.is_categorical(variable)):
-            return []
-
-        def compute_scores(columns: Floats, indices: list[int]) -> tuple[Floats, Floats]:
-            """Return the efficient scores, and the steps by which they were corrected for the damping."""
-            differences = columns[:, -1].copy()
-            steps = estimate_remaining_steps(pool, indices, differences)
-            differences[indices] -= steps
-            return multiply(
-                pool.scores + multiply(pool.information, differences), columns[:, :-1], transform
-            ), steps
-
-        residuals, (scores, steps) = multiply(weights[:, :-1], transform), compute_scores(weights, adjusted)
-        misfits = parameters.DAMPING_RATIO * np.abs(multiply(steps, pool.information[adjusted], residuals))
-        for ratio, omitted in list_uncertain_groups(self._summary, self.family, given, adjusted):
-            indices = [index for index in adjusted if index not in omitted]
-            misfits += ratio * np.abs(
-                compute_scores(residualize(pool, self.family.coefficients, tested, indices), indices)[0]
-                - scores
-            )
-        # Collinear terms leave small scores even where the damping withholds much of their step.
-        less_damped = residualize(
-            pool._replace(factors=_CHECK_DAMPING * pool.factors), self.family.coefficients, tested, adjusted
+    def prepare_test(self, variable: int, given: frozenset[int]) -> PreparedTest | None:
+        """Return None if no site releases the test's terms, or if `given` fixes the response."""
+        family, tested = self.family, self.family.tested_terms[variable]
+        adjusted, is_complete = (
+            self.list_terms(given, variable),
+            self._is_released[:, self._entries[0, tested[0]]],
         )
-        misfits += np.abs(compute_scores(less_damped, adjusted)[0] - scores)
-        weights[adjusted, -1] -= steps
-        misfits += measure_damping_bias(pool, adjusted, residuals, weights[:, -1])
-        variances = (residuals * (multiply(pool.information, residuals))).sum(axis=0)
-        # A term that the family lacks can follow a polynomial of `variable` more closely than its line.
-        misfits = np.maximum(misfits, misfits[0] * np.sqrt(variances / variances[0]))
-        site_values = self._evaluate_sites(sites, adjusted, np.column_stack([residuals, weights[:, -1]]))
-        # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
-        scale = self._correlation_scale * max(
-            1, self._predict_variance(variable, given) * pool.information[0, 0] / variances[0]
+        if variable in self._gated_variables:
+            is_gated = self._find_gated_terms(tested[0])
+            is_dropped = is_gated.any(axis=0).tolist()
+            adjusted = [index for index in adjusted if len(family.terms[index]) < 2 or not is_dropped[index]]
+            is_complete = is_complete & ~is_gated[:, adjusted].any(axis=1)
+        if given not in self._response_variances:
+            self._response_variances[given] = self._predict_variance(family.response.variable, given)
+        [sites] = is_complete.nonzero()
+        if self._response_variances[given] < MIN_RESIDUAL_SHARE or not len(sites):
+            return None
+        pool, refits = self._pool_sites(sites), self._list_refits(given, tuple(adjusted))
+        omitted_path = self._lack_of_fit.predict_omitted_path(variable, given)
+        omitted_path += self._correlation_scale * self._lack_of_fit.predict_damped_path(pool, adjusted)
+        return PreparedTest(
+            (pool, self._sums, sites, family.coefficients, np.array(tested), refits),
+            [family.terms[index][0].position for index in tested],
+            not self._summary.is_categorical(variable),
+            self._correlation_scale,
+            self._predict_variance(variable, given),
+            omitted_path,
         )
-        estimates = [
-            self._combine_sites(
-                sites,
-                tested[index],
-                variances[column] / pool.information[0, 0],
-                misfits[column] / variances[column],
-                scale,
-                site_values[:, :, column],
+
+    def _find_gated_terms(self, tested: Any) -> Any:
+        """Return [site, term], or [site, tested, term]: the site releases both terms, but not their entry."""
+        has_terms = self._is_released[:, self._entries[0]]
+        has_both = (
+            np.expand_dims(has_terms, tuple(range(1, 1 + np.ndim(tested)))) & has_terms[:, tested, None]
+        )
+        return self._is_released[:, self._entries[tested]] < has_both
+
+    @cached_property
+    def _gated_variables(self) -> set[int]:
+        first_terms = {variable: terms[0] for variable, terms in self.family.tested_terms.items()}
+        is_gated = self._find_gated_terms(list(first_terms.values())).any(axis=(0, 2))
+        return {variable for variable, flag in zip(first_terms, is_gated.tolist(), strict=True) if flag}
+
+    def _list_refits(self, given: frozenset[int], adjusted: tuple[int, ...]) -> Refits:
+        if (given, adjusted) not in self._refits:
+            fits = [(adjusted, 1.0, parameters.DAMPING_RATIO)]
+            for ratio, omitted in self._lack_of_fit.list_uncertain_groups(given, adjusted):
+                fits.append((tuple([index for index in adjusted if index not in omitted]), 1.0, ratio))
+            # Collinear terms leave small scores even where the damping withholds much of their step.
+            terms, dampings, ratios = zip(*fits, (adjusted, _CHECK_DAMPING, 1.0), strict=True)
+            self._refits[given, adjusted] = Refits(
+                np.fromiter(chain(*terms), np.int64),
+                np.fromiter(accumulate(map(len, terms), initial=0), np.int64),
+                np.array(dampings),
+                np.array(ratios),
             )
-            for column, index in enumerate(kept)
-        ]
-        omitted_path = predict_omitted_path(self._summary, self.family, variable, given)
-        omitted_path += self._correlation_scale * predict_damped_path(self.family, pool, adjusted)
-        return [item._replace(lack_of_fit=item.lack_of_fit + omitted_path) for item in estimates]
+        return self._refits[given, adjusted]
 
     def _predict_variance(self, variable: int, given: frozenset[int]) -> float:
         """Return the variance of the variable's first feature given `given`, by the pooled matrix."""
@@ -245,86 +212,78 @@ class FamilyFit:
         return float(compute_covariances(summary.get_matrix(variable), rows, conditioners)[0, 0])
 
     def _pool_sites(self, sites: Indices) -> Pool:
-        weights = self._weights[sites]
-        factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(self._filter_factors[sites] ** 2))))
-        information = multiply(weights, self._information[sites].reshape(len(sites), -1))
-        information = information.reshape(len(factors), -1)
+        if pool := self._pools.get(sites.tobytes()):
+            return pool
+        sums, weights = self._sums, self._weights[sites]
+        factors = np.sqrt(np.sqrt(multiply(weights**2, np.square(sums.filter_factors[sites] ** 2))))
+        information = multiply(weights * sums.ratios[sites], sums.information[sites])[self._entries]
         total, measured = information[0, 0], information.diagonal()
         reliabilities = 1 / (1 + (factors**2 / (_VARIANCE_TOLERANCE * total)) ** 2)
         diagonal = np.maximum(total + reliabilities * (measured - total), MIN_RESIDUAL_SHARE * total)
-        score_variances = diagonal + multiply(weights**2, self._score_noises[sites] ** 2)
-        return Pool(information, multiply(weights, self._scores[sites]), factors, score_variances, diagonal)
+        score_variances = diagonal + multiply(weights**2, sums.score_noises[sites] ** 2)
+        pool = Pool(information, multiply(weights, sums.scores[sites]), factors, score_variances, diagonal)
+        return self._pools.setdefault(sites.tobytes(), pool)
 
-    def _evaluate_sites(self, sites: Indices, adjusted: list[int], pooled_weights: Floats) -> Floats:
-        """Return the efficient score, the information and the noise variance of each, by site and feature.
 
-        Each site refits the conditioners as far as its noise allows, so their slopes may differ by site.
-        """
-        information, scores = self._information[sites], self._scores[sites]
-        weights, rows = np.tile(pooled_weights, (len(sites), 1, 1)), information[:, adjusted]
-        targets = multiply(rows, weights)
-        targets[:, :, -1] += scores[:, adjusted]
-        weights[:, adjusted] -= solve_filtered(
-            rows[:, :, adjusted], targets, _SITE_DAMPING * self._filter_factors[sites][:, adjusted]
-        )
-        # Sites differ most in their means, so the intercept is fitted without damping.
-        targets = (multiply(information[:, :1], weights))[:, 0]
-        targets[:, -1] += scores[:, 0]
-        weights[:, 0] -= targets / information[:, :1, 0]
-        residuals, products, factors = (
-            weights[:, :, :-1],
-            multiply(information, weights),
-            self._factors[sites, :, None],
-        )
-        squares = ((factors * weights) ** 2).sum(axis=1)
-        overlaps = (factors**2 * residuals * weights[:, :, -1:]).sum(axis=1)
-        score_noises = ((self._score_noises[sites, :, None] * residuals) ** 2).sum(axis=1)
-        return np.array(
-            [
-                (residuals * (scores[:, :, None] + products[:, :, -1:])).sum(axis=1),
-                (residuals * products[:, :, :-1]).sum(axis=1),
-                score_noises + squares[:, :-1] * squares[:, -1:] + overlaps**2,
-                2 * squares[:, :-1] ** 2,
-            ]
-        )
+def estimate_effects(
+    tests: Sequence[PreparedTest], stratum_count: int, map_tasks: Callable[..., Any] = map
+) -> tuple[Indices, Estimates]:
+    """Estimate the effect of each tested feature, given the set and the variable's earlier features.
 
-    def _combine_sites(
-        self,
-        sites: Indices,
-        term_index: int,
-        variance: float,
-        misfit: float,
-        scale: float,
-        site_values: Floats,
-    ) -> Estimate:
-        """Take the precision-weighted mean. Its error includes the DerSimonian-Laird variance between
-        sites.
-        """
-        scores, information, score_noises, information_noises = site_values
-        # A site's weight must not follow the noise in its own information.
-        expected = variance * self._information[sites, 0, 0]
-        smoothed = np.maximum(
-            expected + (information - expected) / (1 + 10 * information_noises / expected**2), expected / 1000
-        )
-        precisions = smoothed**2 / (self._dispersions[sites] * smoothed + score_noises)
-        shares = precisions / precisions.sum()
-        slope, concentration = multiply(shares, scores / smoothed), multiply(shares, shares)
-        differences = (scores - slope * information) / smoothed
-        differences -= multiply(shares, differences)
-        # With few sites, chance alone often doubles Cochran's Q, so one deviation of it is allowed.
-        freedom = len(sites) - 1
-        excess = max(multiply(precisions, differences**2) - freedom - math.sqrt(2 * freedom), 0)
-        between_variance = excess / (precisions.sum() * max(1 - concentration, 0.1))
-        factor = float(np.sqrt(variance * scale / (1 + variance * scale * slope**2)))
-        return Estimate(
-            self.family.terms[term_index][0].position,
-            factor * float(slope),
-            factor * float(np.sqrt(1 / precisions.sum() + concentration * between_variance)),
-            factor * float(np.sqrt(multiply(shares**2, score_noises / smoothed**2))),
-            factor * float(misfit),
-            1 / factor,
-            factor * scores / smoothed,
-            factor / np.sqrt(precisions),
-            self._strata[sites],
-            self._record_counts[sites],
-        )
+    Also return the index in `tests` of each estimate. `map_tasks` may use threads.
+    """
+    starts = list(accumulate((len(test.positions) for test in tests), initial=0))
+    figures, site_values = np.zeros((starts[-1], 2)), np.zeros((starts[-1], SITE_VALUE_COUNT, stratum_count))
+
+    def evaluate_chunk(first: int) -> None:
+        for index, test in enumerate(tests[first : first + _CHUNK_SIZE], first):
+            rows = slice(starts[index], starts[index + 1])
+            evaluate_scores(*test.arguments, figures[rows], site_values[rows])
+
+    list(map_tasks(evaluate_chunk, range(0, len(tests), _CHUNK_SIZE)))
+    owners, (variances, misfits) = np.arange(len(tests)).repeat(np.diff(starts)), figures.T
+    constants = np.array([test[2:] for test in tests], np.float64).reshape(len(tests), 4)[owners]
+    rows = np.flatnonzero((variances > 0) & ((variances[starts[:-1]] > 0)[owners] | (constants[:, 0] == 0)))
+    owners, (_, scales, predicted_variances, omitted_paths) = owners[rows], constants[rows].T
+    # Clipping weighs down the rows with a rare level, so the answers understate a feature's variance.
+    scales = scales * np.maximum(1, predicted_variances / variances[rows[np.searchsorted(owners, owners)]])
+    positions = np.fromiter(chain.from_iterable(test.positions for test in tests), np.int64)[rows]
+    estimates = _combine_sites(positions, variances[rows], misfits[rows], scales, site_values[rows])
+    return owners, estimates._replace(misfits=estimates.misfits + omitted_paths)
+
+
+def _combine_sites(
+    positions: Indices, variances: Floats, misfits: Floats, scales: Floats, site_values: Floats
+) -> Estimates:
+    """Take the precision-weighted mean. Its error includes the DerSimonian-Laird variance between sites."""
+    scores, information, score_noises, information_noises, totals, dispersions, record_counts = (
+        site_values.transpose(1, 0, 2)
+    )
+    is_present = totals > 0
+    # A site's weight must not follow the noise in its own information.
+    expected = np.where(is_present, variances[:, None] * totals, 1)
+    smoothed = np.maximum(
+        expected + (information - expected) / (1 + 10 * information_noises / expected**2), expected / 1000
+    )
+    precisions = smoothed**2 / np.where(is_present, dispersions * smoothed + score_noises, np.inf)
+    total_precisions = sum_columns(precisions)
+    shares = precisions / total_precisions[:, None]
+    slopes, concentrations = sum_columns(shares * (scores / smoothed)), sum_columns(shares**2)
+    differences = (scores - slopes[:, None] * information) / smoothed
+    differences -= sum_columns(shares * differences)[:, None]
+    # With few sites, chance alone often doubles Cochran's Q, so one deviation of it is allowed.
+    freedoms = is_present.sum(axis=1) - 1
+    excesses = np.maximum(sum_columns(precisions * differences**2) - freedoms - np.sqrt(2 * freedoms), 0)
+    between_variances = excesses / (total_precisions * np.maximum(1 - concentrations, 0.1))
+    factors = np.sqrt(variances * scales / (1 + variances * scales * slopes**2))
+    return Estimates(
+        positions=positions,
+        effects=factors * slopes,
+        errors=factors * np.sqrt(1 / total_precisions + concentrations * between_variances),
+        noise_errors=factors * np.sqrt(sum_columns(shares**2 * (score_noises / smoothed**2))),
+        misfits=factors * misfits,
+        slope_ratios=1 / factors,
+        site_effects=factors[:, None] * scores / smoothed,
+        site_precisions=precisions / factors[:, None] ** 2,
+        record_counts=record_counts,
+    )

@@ -13,9 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.site_estimates import pool_effects
-from fedcausal.independence.family.statistic import Estimate
-from fedcausal.independence.family.verdicts import convert_chi_square
+from fedcausal.independence.family.estimates import Estimate, convert_chi_square, pool_effects
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.family_queries import Levels
@@ -105,7 +103,7 @@ class TableFit:
             factors * np.sqrt((weights**2 * (information + noises)[is_used]).sum(axis=1)) / site_information
         )
         effects = factors * (weights * covariances[is_used]).sum(axis=1) / site_information
-        effect, error = pool_effects(effects, errors)
+        effect, error = map(float, pool_effects(effects, 1 / errors**2))
         shares, shared_error = 1 / errors**2 / (1 / errors**2).sum(), 1 / math.sqrt((1 / errors**2).sum())
         is_null = abs(effect) < parameters.DEPENDENT_Z * shared_error
         # Where the set nearly fixes one variable, even a strong effect leaves a small correlation.
@@ -134,7 +132,9 @@ def _shows_cell_effects(squares: Floats) -> bool:
     """
     squares = squares / _VARIANCE_TOLERANCE
     largest_z = math.sqrt(squares.max(initial=0.0))
-    return len(squares) > 0 and max(convert_chi_square(squares), largest_z) > parameters.PARENT_Z
+    return len(squares) > 0 and (
+        max(convert_chi_square(squares.sum(), len(squares)), largest_z) > parameters.PARENT_Z
+    )
 
 
 def _measure_spreads(level_counts: Floats, values: Floats, noise_variances: Floats) -> tuple[Floats, Floats]:

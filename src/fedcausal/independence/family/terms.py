@@ -65,3 +65,12 @@ class IndexedFamily:
     def variables(self) -> frozenset[int]:
         """The regressors."""
         return frozenset(feature.variable for term in self.terms for feature in term)
+
+    @cached_property
+    def tested_terms(self) -> dict[int, list[int]]:
+        """By variable: the indices of the terms that its test examines."""
+        indices: dict[int, list[int]] = {}
+        for index, term in enumerate(self.terms):
+            if len(term) == 1 and 0 <= term[0].position < self.bases[term[0].variable].tested_count:
+                indices.setdefault(term[0].variable, []).append(index)
+        return indices

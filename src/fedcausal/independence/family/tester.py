@@ -1,7 +1,9 @@
 """The tests of one search, by the indices of its own variables."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
+from itertools import islice
 from statistics import NormalDist
+from typing import Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,6 +24,10 @@ _ERROR_QUANTILES = [
     round(NormalDist().inv_cdf((index + 0.5) / REPLICATE_COUNT), 4) for index in range(REPLICATE_COUNT)
 ]
 _VERDICTS = tuple(Verdict)
+
+Result = TypeVar("Result")
+# A computation that yields the keys that it needs, and is sent their tests.
+TestSteps = Generator[list[TestKey], list[Test], Result]
 
 
 class Tester:
@@ -71,6 +77,21 @@ class Tester:
                     test._replace(verdict=Verdict.INCONCLUSIVE, is_truncated=True) if is_truncated else test
                 )
         return [self._tests[key] for key in keys]
+
+    def run_steps(self, runs: Mapping[int, TestSteps[Result]]) -> dict[int, Result]:
+        """Advance independent `runs` in lockstep, so that their tests form one batch. The order is kept."""
+        results: dict[int, Result] = {}
+        pending: dict[int, Any] = dict.fromkeys(runs)
+        while pending:
+            requests = {}
+            for name, tests in pending.items():
+                try:
+                    requests[name] = runs[name].send(tests)
+                except StopIteration as stop:
+                    results[name] = stop.value
+            answers = iter(self.run_tests([key for keys in requests.values() for key in keys]))
+            pending = {name: list(islice(answers, len(keys))) for name, keys in requests.items()}
+        return {name: results[name] for name in runs}
 
     def is_table_test(self, key: TestKey) -> bool:
         return key.regression is not None and self.regressions[key.regression].is_table

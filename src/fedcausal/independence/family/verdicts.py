@@ -1,21 +1,12 @@
 """A test's record, and the verdict that its interval gives."""
 
-from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.statistic import Estimate
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.records import coarsen_values
 from fedcausal.protocol.tester import Verdict
-
-_NOTABLE_LOG_ODDS = 0.26
-_NOTABLE_CORRELATION = 0.05
-# A sum of many squared z-scores exposes any error in their variances, which may be this factor too low.
-_VARIANCE_TOLERANCE = 1.25
-
 
 Pair = tuple[int, int]
 
@@ -68,15 +59,12 @@ class Test(NamedTuple):
 
 def compute_notable_effects(summary: Summary, x: Any, y: Any) -> Any:
     """Like `compute_notable_effect`, for arrays of variables."""
-    return np.minimum(
-        _NOTABLE_CORRELATION,
-        coarsen_values(_NOTABLE_LOG_ODDS * (summary.deviations[x] * summary.deviations[y])),
-    )
+    return summary.notable_effects[x, y]
 
 
 def compute_notable_effect(summary: Summary, x: int, y: int) -> float:
     """Return the partial correlation of an odds ratio of 1.3, or 0.05 if that is less."""
-    return float(compute_notable_effects(summary, x, y))
+    return summary.notable_effects.item(x, y)
 
 
 class Limits(NamedTuple):
@@ -109,27 +97,6 @@ def judge_intervals(
     return np.where(is_dependent, Verdict.DEPENDENT.value, otherwise)
 
 
-def judge_interval(
-    effect: float, error: float, noise_error: float, misfit: float, notable_effect: float
-) -> Verdict:
-    return Verdict(int(judge_intervals(effect, error, noise_error, misfit, notable_effect)))
-
-
-def judge_estimate(estimate: Estimate, notable_effect: float) -> Verdict:
-    """Judge the mean effect, and then the sites' own effects, which may cancel in it."""
-    verdict = judge_interval(
-        estimate.effect, estimate.error, estimate.noise_error, estimate.lack_of_fit, notable_effect
-    )
-    excesses = np.maximum(np.abs(estimate.site_effects) - max(estimate.lack_of_fit, parameters.MIN_EFFECT), 0)
-    squares = np.sort((excesses / estimate.site_errors) ** 2) / _VARIANCE_TOLERANCE
-    if verdict == Verdict.DEPENDENT or convert_chi_square(squares) < parameters.DEPENDENT_Z:
-        return verdict
-    # A partial conjunction test (Benjamini and Heller, Biometrics 2008): most sites show an effect of
-    # any sign.
-    is_replicated = convert_chi_square(squares[: (len(squares) + 1) // 2]) > parameters.INDEPENDENT_Z
-    return Verdict.DEPENDENT if is_replicated else Verdict.INCONCLUSIVE
-
-
 def choose_test(older: Test, newer: Test) -> Test:
     """`newer` has the better model. It decides, unless it cannot see the effect that `older` shows."""
     if newer.verdict == Verdict.DEPENDENT or older.verdict == Verdict.UNTESTABLE:
@@ -138,7 +105,9 @@ def choose_test(older: Test, newer: Test) -> Test:
         return newer
     # A family has no polynomials of its response.
     is_unmodelled = (
-        older.is_nonlinear and older.verdict == Verdict.DEPENDENT and abs(older.effect) > _NOTABLE_CORRELATION
+        older.is_nonlinear
+        and older.verdict == Verdict.DEPENDENT
+        and abs(older.effect) > parameters.NOTABLE_CORRELATION
     )
     is_wider = 3 * newer.error + newer.lack_of_fit > 3 * older.error + older.lack_of_fit
     is_compatible = (
@@ -156,23 +125,3 @@ def choose_test(older: Test, newer: Test) -> Test:
         and newer.lack_of_fit + parameters.INDEPENDENT_Z * older.error < abs(older.effect)
     )
     return older if is_confirmed else older._replace(verdict=Verdict.INCONCLUSIVE)
-
-
-def select_deciding_test(tests: Sequence[Test]) -> Test:
-    """Of the tests of a pair's features, return the most dependent, or the first if all are independent."""
-    for verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE):
-        # Only the first feature has to be precise.
-        matches = [
-            test
-            for test in tests
-            if test.verdict == verdict
-            and (test is tests[0] or abs(test.effect) > parameters.INDEPENDENT_Z * test.error)
-        ]
-        if matches:
-            return max(matches, key=lambda test: test.net_z)
-    return tests[0]
-
-
-def convert_chi_square(squares: np.ndarray) -> float:
-    """Return the z-score of a sum of squared z-scores, by Fisher's approximation."""
-    return float(np.sqrt(2 * squares.sum()) - np.sqrt(2 * len(squares) - 1))

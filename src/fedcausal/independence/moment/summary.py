@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -19,6 +20,7 @@ from fedcausal.independence.moment.omitted_shares import pool_omitted_shares
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.independence.records import coarsen_values
 from fedcausal.numerics.linear_algebra import multiply, solve
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.family_queries import Feature, Levels
@@ -64,6 +66,14 @@ class Summary:
     def deviations(self) -> Floats:
         """The standard deviation of each variable with two levels, and 1 for any other."""
         return np.nan_to_num(np.sqrt(self.prevalences * (1 - self.prevalences)), nan=1.0)
+
+    @cached_property
+    def notable_effects(self) -> Floats:
+        """[a, b]: the partial correlation of an effect that is large enough to matter."""
+        correlations = coarsen_values(
+            parameters.NOTABLE_LOG_ODDS * np.outer(self.deviations, self.deviations)
+        )
+        return np.minimum(parameters.NOTABLE_CORRELATION, correlations)
 
     @cached_property
     def observed_shares(self) -> Floats:
@@ -123,6 +133,10 @@ class Summary:
             matrices |= dict.fromkeys(variables, repair_matrix(scaled, errors * feature_factors))
         return matrices
 
+    @cached_property
+    def _own_rows(self) -> list[list[int]]:
+        return [list(range(*bounds)) for bounds in pairwise(self.correlations.starts.tolist())]
+
     def select_variables(self, variables: Sequence[int]) -> "Summary":
         """Return the summary of the ascending `variables`, whose positions become their indices."""
         if len(variables) == len(self.bases):
@@ -172,11 +186,12 @@ class Summary:
             return Levels(self.dictionary.names[response.variable])
         return self.bases[response.variable].features[response.position]
 
-    def is_truncated(self, x: int, y: int) -> bool:
-        """Return whether one of the variables nearly determines where the other is recorded."""
-        share = min(self.observed_shares[x, y], self.observed_shares[y, x], _MAX_TRUNCATED_SHARE)
-        shift = max(self.mean_shifts[x, y], self.mean_shifts[y, x])
-        return bool(shift * np.sqrt(share / (1 - share)) > _MIN_MASK_CORRELATION)
+    @cached_property
+    def is_truncated(self) -> NDArray[np.bool_]:
+        """[a, b]: one of the variables nearly determines where the other is recorded."""
+        shares = np.minimum(np.minimum(self.observed_shares, self.observed_shares.T), _MAX_TRUNCATED_SHARE)
+        shifts = np.maximum(self.mean_shifts, self.mean_shifts.T)
+        return np.asarray(shifts * np.sqrt(shares / (1 - shares)) > _MIN_MASK_CORRELATION)
 
     def has_follow_up(self, variable: int) -> bool:
         return self.bases[variable].max_outcome > 0
@@ -186,8 +201,8 @@ class Summary:
 
     def list_rows(self, variables: Iterable[int]) -> list[int]:
         """Return the rows of `correlations` that belong to `variables`."""
-        starts = self.correlations.starts
-        return [row for variable in variables for row in range(starts[variable], starts[variable + 1])]
+        own_rows = self._own_rows
+        return [row for variable in variables for row in own_rows[variable]]
 
     def estimate_row_count(self, variables: Iterable[int]) -> float:
         """Estimate the complete cases: each variable is observed as often as with its best predecessor."""
