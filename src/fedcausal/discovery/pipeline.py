@@ -11,6 +11,7 @@ from fedcausal.discovery.result import ProgressCallback, SearchResult
 from fedcausal.discovery.validation import check_settings
 from fedcausal.independence.commit_buffer import CommitBuffer
 from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey, TestSummary
 from fedcausal.protocol.plans import StoredInputs
@@ -32,9 +33,10 @@ def run_analysis(
     report_progress: ProgressCallback | None = None,
     thread_count: int | None = None,
     waiting: Waiting = NOTHING_WAITING,
+    cache: EngineCache | None = None,
 ) -> GraphDocument:
     """Run the search. Tests in `decided_tests` are re-read, so a repeated call is a replay."""
-    inspector = Inspector(roster, source, decided_tests, thread_count)
+    inspector = Inspector(roster, source, decided_tests, thread_count, cache=cache)
     return build_graph(inspector, excluded_sites, settings, report_progress, waiting)
 
 

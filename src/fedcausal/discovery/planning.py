@@ -13,6 +13,7 @@ from fedcausal.discovery.skeleton.families import build_family, find_strong_pair
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.discovery.skeleton.table_plan import plan_tables
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, encode_design
 from fedcausal.independence.family.terms import IndexedFamily
 from fedcausal.independence.verdicts import VerdictRule
@@ -39,10 +40,12 @@ _MAX_TABLE_SHARE = 0.8
 
 
 @reduce_collection_frequency()
-def derive_plan_round(roster: Roster, source: StoredInputs, thread_count: int | None = None) -> RoundContent:
+def derive_plan_round(
+    roster: Roster, source: StoredInputs, thread_count: int | None = None, cache: EngineCache | None = None
+) -> RoundContent:
     """Return the round that follows those of `roster.plan`. No setting of a search has any effect on it."""
-    engine, dictionary = TestEngine(roster, source, thread_count=thread_count), roster.dictionary
-    inputs = read_inputs(engine, engine.compute_records)
+    engine, dictionary = (cache or EngineCache()).load_engine(roster, source, thread_count), roster.dictionary
+    inputs = read_inputs(engine, engine.compute_planned_records)
     round_index = len(inputs.designs)
     variables = np.flatnonzero(inputs.is_usable).tolist()
     if len(variables) < 2:

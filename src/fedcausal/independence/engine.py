@@ -1,5 +1,6 @@
 """Computes test records from a roster's answers."""
 
+import copy
 from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -9,9 +10,10 @@ from itertools import compress
 import numpy as np
 
 from fedcausal.independence.added_cohorts import find_contradicted_records, find_export_strata
+from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.description import TestDescription, describe_estimates
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.engine import FamilyEngine
+from fedcausal.independence.family.engine import FamilyEngine, LoadedRounds
 from fedcausal.independence.kernel.batch import BatchRunner
 from fedcausal.independence.moment.annotation import annotate_records
 from fedcausal.independence.moment.covariances import Indices
@@ -100,6 +102,15 @@ class TestEngine:
         np.logical_or.at(self.site_variables, sites, self.stratum_variables)
         self._runner = BatchRunner(self.moments, sites, self.slot_counts, self.pool)
         self._subgroups = list_subgroups(dictionary)
+        # The engines from `replace_plan` share these.
+        self._planned_tests, self._loaded_rounds = DecidedTests(), LoadedRounds()
+
+    def replace_plan(self, roster: Roster, source: StoredInputs) -> "TestEngine":
+        """Return the engine of a roster that has the same dictionary and cohorts."""
+        engine = copy.copy(self)
+        engine.roster, engine._source, engine.strata = roster, source, select_strata(roster)
+        engine.__dict__.pop("families", None)
+        return engine
 
     @cached_property
     def notes(self) -> tuple[str, ...]:
@@ -122,9 +133,23 @@ class TestEngine:
 
     @cached_property
     def families(self) -> FamilyEngine:
-        return FamilyEngine(self.roster, self._source, self.summary, self.pool)
+        return FamilyEngine(self.roster, self._source, self.summary, self.pool, self._loaded_rounds)
 
     def compute_records(self, batch: TestBatch) -> Records:
+        if batch.method != Method.MOMENT or not len(self._planned_tests):
+            return self._compute_new_records(batch)
+        is_planned, records = self._planned_tests.find_records(batch)
+        if len(rows := np.flatnonzero(~is_planned)):
+            records[rows] = self._compute_new_records(batch.select_rows(rows))
+        return records
+
+    def compute_planned_records(self, batch: TestBatch) -> Records:
+        """Like `compute_records`, but keep the moment tests, which the next round and a search repeat."""
+        if batch.method != Method.MOMENT:
+            return self._compute_new_records(batch)
+        return self._planned_tests.decide_tests(batch, self._compute_new_records)
+
+    def _compute_new_records(self, batch: TestBatch) -> Records:
         if _check_method(batch) == Method.FAMILY:
             records = self.families.compute_records(batch)
         else:

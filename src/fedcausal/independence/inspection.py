@@ -12,6 +12,7 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.description import TestDescription
 from fedcausal.independence.earlier_verdicts import LAST_EARLIER_VERSION, summarize_earlier_tests
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.records import RECORD_DTYPE, Records, compute_errors
 from fedcausal.independence.segments import SEGMENT_FORMAT_VERSION, get_stored_bytes
 from fedcausal.independence.verdicts import VERDICT_NAMES, VerdictRule
@@ -41,23 +42,21 @@ class Inspector:
         decided_tests: DecidedTests,
         thread_count: int | None = None,
         irregular_names: Sequence[str] | None = None,
+        cache: EngineCache | None = None,
     ) -> None:
         self.roster = roster
         self.decided_tests = decided_tests
         self.source = source
         self.thread_count = thread_count
-        self._irregular_names = irregular_names
+        self._irregular_names, self._cache = irregular_names, cache or EngineCache()
         self._engine: TestEngine | None = None
         self._engine_lock = threading.Lock()
 
     def load_engine(self) -> TestEngine:
         with self._engine_lock:
             if self._engine is None:
-                self._engine = TestEngine(
-                    self.roster,
-                    self.source,
-                    thread_count=self.thread_count,
-                    irregular_names=self._irregular_names,
+                self._engine = self._cache.load_engine(
+                    self.roster, self.source, self.thread_count, self._irregular_names
                 )
             return self._engine
 

@@ -36,7 +36,7 @@ def solve(matrices: ArrayLike, targets: ArrayLike) -> Matrix:
     right = solutions.reshape(-1, 1) if solutions.ndim == 1 else solutions
     if left.shape[:-1] != right.shape[:-1] or left.shape[-1] != left.shape[-2]:
         raise ValueError(f"cannot solve matrices of shape {left.shape} for targets of {solutions.shape}")
-    _solve_stacks(_stack_matrix(left), _stack_matrix(right))
+    solve_stacks(_stack_matrix(left), _stack_matrix(right))
     return solutions
 
 
@@ -99,7 +99,7 @@ def _multiply_stacks(left: Matrix, right: Matrix) -> Matrix:
 
 
 @compile_kernel
-def _solve_stacks(matrices: Matrix, targets: Matrix) -> None:
+def solve_stacks(matrices: Matrix, targets: Matrix) -> None:
     """Overwrite `targets` with the solutions."""
     matrices, targets = borrow_arrays((matrices, targets))
     size, width = targets.shape[1:]

@@ -13,6 +13,7 @@ from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import ProgressCallback
 from fedcausal.discovery.validation import check_settings
 from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.sources.source import MappedSource, open_source
@@ -72,7 +73,7 @@ class PooledSites:
         noise_plan: NoisePlan | Mapping[str, NoisePlan] = ONE_OFF_NOISE_PLAN,
         thread_count: int | None = None,
     ) -> None:
-        self.dictionary, self._seed = dictionary, seed
+        self.dictionary, self._seed, self.engines = dictionary, seed, EngineCache()
         self.thread_count = thread_count or count_usable_cores()
         # These four are by label: the site's name for its first cohort, and the cohort id for any other.
         self._sizes = {name: table.row_count * len(table.variable_names) for name, table in tables.items()}
@@ -131,7 +132,9 @@ class PooledSites:
         """Return the roster in which some of `list_sites` have answered a plan that they alone give."""
         roster = plans.build_roster(self.dictionary, sites, plans.start_plan(self.dictionary, sites))
         for _ in range(plans.PLAN_ROUND_COUNT):
-            roster = self.commit_round(roster, derive_plan_round(roster, self, self.thread_count))
+            roster = self.commit_round(
+                roster, derive_plan_round(roster, self, self.thread_count, self.engines)
+            )
         return roster
 
     def commit_round(self, roster: Roster, content: RoundContent) -> Roster:
@@ -207,6 +210,6 @@ def run_reference(
     """Search all of `sites`. `excluded_sites` are other sites that the graph names."""
     check_settings(settings, sites.dictionary)
     roster, small_sites = sites.build_roster()
-    inspector = Inspector(roster, sites, DecidedTests(), sites.thread_count)
+    inspector = Inspector(roster, sites, DecidedTests(), sites.thread_count, cache=sites.engines)
     graph = build_graph(inspector, [*excluded_sites, *small_sites], settings, report_progress, waiting)
     return ReferenceResult(graph, inspector)

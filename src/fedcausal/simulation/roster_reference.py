@@ -9,6 +9,7 @@ from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import ProgressCallback
 from fedcausal.evidence.releases import check_recomputable
 from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.digest import compute_content_digest
 from fedcausal.ingest.mapping.mapping_file import get_mapping_path
@@ -100,7 +101,7 @@ def run_roster_reference(
     """Recompute every answer and plan round of `roster` from the records, and search it."""
     check_recomputable(roster)
     source = _RosterInputs(roster, exports, seed, thread_count or count_usable_cores())
-    inspector = Inspector(roster, source, DecidedTests(), thread_count)
+    inspector = Inspector(roster, source, DecidedTests(), source.thread_count, cache=source.engines)
     settings, waiting = settings or published.settings, read_waiting_records(published)
     graph = build_graph(inspector, published.excluded_sites, settings, report_progress, waiting)
     return ReferenceResult(graph, inspector)
@@ -112,7 +113,7 @@ class _RosterInputs:
     def __init__(
         self, roster: Roster, exports: Mapping[str, Sequence[CohortTable]], seed: int, thread_count: int
     ) -> None:
-        self._thread_count = thread_count
+        self.thread_count, self.engines = thread_count, EngineCache()
         cohorts = collect_cohorts(roster)
         self._answerers: dict[tuple[str, str], CohortAnswerer] = {}
         for name in sorted({name for name, _ in cohorts}):
@@ -124,7 +125,7 @@ class _RosterInputs:
         self._contents: dict[str, RoundContent] = {}
         for sources, plan_round in iterate_derivations(roster):
             content = self._contents[plan_round.content_digest] = derive_plan_round(
-                sources, self, thread_count
+                sources, self, thread_count, self.engines
             )
             if extend_plan(sources, content).rounds[-1] != plan_round:
                 raise InputError(f"the sites' exports do not give plan round {plan_round.content_digest}")
@@ -138,7 +139,7 @@ class _RosterInputs:
             bodies = self._bodies[cohort_key]
             bodies.update(self._answerers[cohort_key].compute_bodies(queries, bodies))
 
-        with ThreadPoolExecutor(self._thread_count) as executor:
+        with ThreadPoolExecutor(self.thread_count) as executor:
             list(executor.map(compute_bodies, {(key.site, key.cohort_id) for key in keys}))
         return [decode_arrays(self._bodies[key.site, key.cohort_id][key.query]) for key in keys]
 

@@ -30,6 +30,7 @@ from fedcausal.evidence.explanation.stability import assess_edges
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.export.formats import export_graph
 from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import InspectedTest, Inspector
 from fedcausal.independence.segments import encode_segment
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
@@ -53,7 +54,7 @@ class _CachedRoster:
 class TaskRunner:
     def __init__(self, channel: Channel, thread_count: int) -> None:
         self._channel = channel
-        self._thread_count = thread_count
+        self._thread_count, self._engines = thread_count, EngineCache()
         self._rosters: OrderedDict[str, _CachedRoster] = OrderedDict()
         self._read_graph = lru_cache(_CACHED_ROSTER_COUNT)(self._load_graph)
         self._get_explainer = lru_cache(_CACHED_ROSTER_COUNT)(self._create_explainer)
@@ -70,7 +71,9 @@ class TaskRunner:
             case messages.DeriveRound(sources):
                 _check_release(sources)
                 source = ReplicaAnswerSource(self._channel, sources)
-                return encode_round_content(derive_plan_round(sources, source, self._thread_count))
+                return encode_round_content(
+                    derive_plan_round(sources, source, self._thread_count, self._engines)
+                )
             case messages.RunSearch():
                 return encode_graph(self._run_search(task))
             case messages.FindTests(roster, request):
@@ -149,6 +152,7 @@ class TaskRunner:
             report_progress,
             self._thread_count,
             task.waiting,
+            self._engines,
         )
 
     def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:

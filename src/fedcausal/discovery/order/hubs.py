@@ -18,7 +18,6 @@ from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
-from fedcausal.numerics.linear_algebra import multiply
 from fedcausal.protocol.tester import Correlations
 
 Flags = NDArray[np.bool_]
@@ -61,10 +60,11 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
     """
     starts, matrix, errors = correlations = summary.order_correlations
     is_linked, variances, corrected = is_parent | is_parent.T, np.ones(len(is_parent)), matrix.copy()
+    is_ancestor = compute_closure(is_parent.T)
     for hub in np.flatnonzero(_measure_uncertain_shares(summary) > _MIN_UNADJUSTED_SHARE).tolist():
         if not summary.is_categorical(hub) and not summary.has_shapes(hub):
             neighbours = _select_neighbours(correlations, is_linked[hub], hub)
-            variances[hub] = _fit_variance(correlations, is_parent, hub, neighbours)
+            variances[hub] = _fit_variance(correlations, is_parent, is_ancestor, hub, neighbours)
     # A subgroup's variables share only the part of a common cause's variance that lies in their subgroup.
     for selector in sorted(set(summary.selectors.values())):
         is_member = np.array([summary.selectors.get(item) == selector for item in range(len(is_parent))])
@@ -73,7 +73,12 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
             rows, variance = (
                 starts[members],
                 _fit_variance(
-                    correlations, is_parent, hub, members, summary.subgroup_shares[members[0], members[0]]
+                    correlations,
+                    is_parent,
+                    is_ancestor,
+                    hub,
+                    members,
+                    summary.subgroup_shares[members[0], members[0]],
                 ),
             )
             paths = np.outer(matrix[starts[hub], rows], matrix[starts[hub], rows]) * (1 - np.eye(len(rows)))
@@ -120,13 +125,18 @@ def advance_mediators(summary: Summary, order: list[int], is_parent: Flags, must
 
 
 def _fit_variance(
-    correlations: Correlations, is_parent: Flags, hub: int, neighbours: list[int], share: float = 1.0
+    correlations: Correlations,
+    is_parent: Flags,
+    is_ancestor: Flags,
+    hub: int,
+    neighbours: list[int],
+    share: float = 1.0,
 ) -> float:
     """`share` is that of the records in which `neighbours` vary."""
     starts, matrix, errors = correlations
     if is_parent[np.ix_(neighbours, neighbours)].sum() < _MIN_REMOVED_COUNT:
         return 1.0
-    is_ancestor, cells = compute_closure(is_parent.T), []
+    cells = []
     for x, y in combinations(neighbours, 2):
         if is_ancestor[y, x] or (not is_parent[y, hub] and not is_parent[y, x]):
             x, y = y, x
@@ -168,16 +178,12 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
     is_strong = np.abs(first) > _MIN_LOADING
     is_strong[list(summary.inputs)] = is_strong[:, list(summary.inputs)] = False
     is_close = is_linked & is_strong
-    for a, b in np.argwhere(np.triu(multiply(is_close, is_close) > 0, 1)).tolist():
-        is_effect = is_strong[a] & is_strong[b] & (is_linked[a] | is_linked[b])
-        paths, margin = np.abs(first[a] * first[b]), 2 * errors[starts[a], starts[b]]
-        is_effect[[a, b]] = False
-        excess = abs(first[a, b]) - _MAX_PATH_SHARE * paths
-        is_effect &= (excess < 2 * margin) & (margin < paths)
-        if is_effect.sum() < _MIN_CLIQUE_SIZE:
-            is_effect &= (excess < margin) & (margin < _MAX_MARGIN_SHARE * paths)
+    close_counts = is_close.sum(axis=1)
+    for a, b, is_effect in _list_common_effects(
+        first, errors[np.ix_(starts[:-1], starts[:-1])], is_strong, is_linked
+    ):
         # Each pair of a variable's other neighbours is a chance for a cancellation. Age has hundreds.
-        other_counts = is_close[:, ~is_effect].sum(axis=1)
+        other_counts = close_counts - is_close[:, is_effect].sum(axis=1)
         is_hub = other_counts > max(_MAX_OTHER_NEIGHBOUR_COUNT, 2 * is_effect.sum())
         is_effect &= ~is_hub
         effects = _select_neighbours(summary.order_correlations, is_effect, a)
@@ -193,6 +199,26 @@ def list_joint_causes(summary: Summary, is_parent: Flags) -> Iterator[JointCause
         if (excess_count := _count_excess_edges(is_parent, (a, b), effects)) >= 0:
             is_reversed = is_parent[np.ix_((a, b), effects)].any()
             yield JointCauses([a, b], effects, bool(is_reversed and not excess_count))
+
+
+def _list_common_effects(
+    correlations: Floats, errors: Floats, is_strong: Flags, is_linked: Flags
+) -> Iterator[tuple[int, int, Flags]]:
+    """Yield two variables with a close common neighbour, and the several others beside whose paths their
+    own correlation is negligible. The matrices are by variable.
+    """
+    is_close = is_linked & is_strong
+    for a, row in enumerate(is_close):
+        others = a + 1 + np.flatnonzero(is_close[row, a + 1 :].any(axis=0))
+        is_effect = is_strong[a] & is_strong[others] & (is_linked[a] | is_linked[others])
+        is_effect[:, a] = is_effect[np.arange(len(others)), others] = False
+        paths, margins = np.abs(correlations[a] * correlations[others]), 2 * errors[a, others, None]
+        excesses = np.abs(correlations[a, others, None]) - _MAX_PATH_SHARE * paths
+        is_effect &= (excesses < 2 * margins) & (margins < paths)
+        is_clique = is_effect.sum(axis=1, keepdims=True) >= _MIN_CLIQUE_SIZE
+        is_effect &= is_clique | (excesses < margins) & (margins < _MAX_MARGIN_SHARE * paths)
+        for index in np.flatnonzero(is_effect.sum(axis=1) > 1).tolist():
+            yield a, int(others[index]), is_effect[index]
 
 
 def _count_excess_edges(is_parent: Flags, causes: tuple[int, int], effects: list[int]) -> int:

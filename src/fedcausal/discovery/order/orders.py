@@ -1,8 +1,10 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
+from collections.abc import Callable
 from concurrent.futures import Executor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property, partial
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -69,38 +71,52 @@ class Orders:
 
 def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
     """Sample one graph, correct the input for the cliques in it, and sample the orders."""
-    must_precede = find_precedence(summary, knowledge)
-    ranks = _rank_variables(summary)
-    pilot = _run_chain(create_pairwise_model(summary.order_correlations), must_precede, ranks, _CHAIN_COUNT)[
-        -1
-    ]
-    is_parent = _fit_graph(create_pairwise_model(summary.order_correlations), pilot)
+    must_precede, ranks = find_precedence(summary, knowledge), _rank_variables(summary)
+    map_tasks = pool.map if pool else map
+    pilot = _run_chain(_get_plain_model(summary), must_precede, ranks, _CHAIN_COUNT)[-1]
+    is_parent, model = _correct_model(summary, pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
-    model = _fit_bias_share(create_pairwise_model(correct_variances(summary, is_parent)), pilot)
-    run_chain = partial(_run_chain, model, must_precede, ranks)
-    chains = list((pool.map if pool else map)(run_chain, range(_CHAIN_COUNT)))
-    positions = np.vstack(_restart_stuck_chains(model, chains, must_precede))
-    orders = summarize_orders(summary, positions, must_precede)
+    chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
+    positions = np.vstack(_restart_stuck_chains(model, chains, must_precede, map_tasks))
+    first = _find_consensus(summary, positions, _fit_graphs(summary, positions, pool)[1], must_precede)
     # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
-    refined = continue_chain(
-        model, np.array(orders.consensus), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT
-    )
-    consensus = summarize_orders(summary, refined, must_precede).consensus
-    counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (orders.consensus, consensus)]
-    return replace(orders, consensus=consensus) if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else orders
+    refined = continue_chain(model, np.array(first), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
+    second = _find_consensus(summary, refined, _fit_graphs(summary, refined, pool)[1], must_precede)
+    counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (first, second)]
+    consensus = second if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else first
+    return build_orders(summary, positions, consensus, pool)
+
+
+def _get_plain_model(summary: Summary) -> Model:
+    return summary.cache_result(_get_plain_model, lambda: create_pairwise_model(summary.order_correlations))
+
+
+def _correct_model(summary: Summary, positions: NDArray[np.int16]) -> tuple[NDArray[np.bool_], Model]:
+    """Return the graph of one order, and the model that is corrected for its cliques."""
+    model = _get_plain_model(summary)
+    is_parent = _fit_graph(model, positions)
+    if (corrected := correct_variances(summary, is_parent)) is not summary.order_correlations:
+        model = create_pairwise_model(corrected)
+    return is_parent, _fit_bias_share(model, positions)
 
 
 def _restart_stuck_chains(
-    model: Model, chains: list[NDArray[np.int16]], must_precede: NDArray[np.bool_]
+    model: Model,
+    chains: list[NDArray[np.int16]],
+    must_precede: NDArray[np.bool_],
+    map_tasks: Callable[..., Any] = map,
 ) -> list[NDArray[np.int16]]:
     """Replace a chain that has a hub after its effects. Its samples would count against most true facts."""
     ends = [np.argsort(chain[-1], kind="stable") for chain in chains]
-    costs = np.array([fit_parents(model, order).costs.sum() for order in ends])
+    costs = np.array(list(map_tasks(lambda order: fit_parents(model, order).costs.sum(), ends)))
     limit = np.median(costs) + _MAX_EXCESS_SHARE * max(np.median(costs), _MIN_EDGE_COUNT)
-    return [
-        continue_chain(model, ends[costs.argmin()], must_precede, seed, len(chain)) if cost > limit else chain
-        for seed, (chain, cost) in enumerate(zip(chains, costs, strict=True))
-    ]
+
+    def restart_chain(seed: int) -> NDArray[np.int16]:
+        if costs[seed] > limit:
+            return continue_chain(model, ends[costs.argmin()], must_precede, seed, len(chains[seed]))
+        return chains[seed]
+
+    return list(map_tasks(restart_chain, range(len(chains))))
 
 
 def _fit_bias_share(model: Model, positions: NDArray[np.int16]) -> Model:
@@ -158,16 +174,45 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
     return must_precede
 
 
-def summarize_orders(
-    summary: Summary, positions: NDArray[np.int16], must_precede: NDArray[np.bool_]
+def build_orders(
+    summary: Summary, positions: NDArray[np.int16], consensus: list[int], pool: Executor | None = None
 ) -> Orders:
     """`positions` has the position of each variable in each sampled order."""
-    pilot = _fit_graph(create_pairwise_model(summary.order_correlations), positions[-1])
-    model = _fit_bias_share(create_pairwise_model(correct_variances(summary, pilot)), positions[-1])
-    selected = positions[:: -(-len(positions) // _GRAPH_COUNT)]
-    is_parent = np.array([_fit_graph(model, row) for row in selected])
-    for derived, inputs in summary.inputs.items():
-        is_parent[:, derived] = np.isin(np.arange(len(must_precede)), list(inputs))
+    pilot, is_parent = _fit_graphs(summary, positions, pool)
+    joint_causes = summary.cache_result(
+        (list_joint_causes, pilot.tobytes()), lambda: list(list_joint_causes(summary, pilot))
+    )
+    joint_causes = [item for item in joint_causes if len(item.effects) >= _MIN_FACTOR_SIZE or item.is_tied]
+    return Orders(consensus, _select_samples(positions), is_parent, positions, joint_causes)
+
+
+def _select_samples(positions: NDArray[np.int16]) -> NDArray[np.int16]:
+    return positions[:: -(-len(positions) // _GRAPH_COUNT)]
+
+
+def _fit_graphs(
+    summary: Summary, positions: NDArray[np.int16], pool: Executor | None
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return the uncorrected graph of the last sample, and `Orders.is_parent`."""
+
+    def fit_samples() -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        pilot, model = _correct_model(summary, positions[-1])
+        graphs = (pool.map if pool else map)(partial(_fit_graph, model), _select_samples(positions))
+        is_parent = np.array(list(graphs))
+        for derived, inputs in summary.inputs.items():
+            is_parent[:, derived] = np.isin(np.arange(len(pilot)), list(inputs))
+        return pilot, is_parent
+
+    return summary.cache_result((_fit_graphs, positions.tobytes()), fit_samples)
+
+
+def _find_consensus(
+    summary: Summary,
+    positions: NDArray[np.int16],
+    is_parent: NDArray[np.bool_],
+    must_precede: NDArray[np.bool_],
+) -> list[int]:
+    """Return the order that agrees with most of the sampled edges."""
     # [a, b]: the votes for a before b, less those against.
     votes = is_parent.sum(axis=0).T + must_precede * is_parent.size
     votes = votes - votes.T
@@ -184,9 +229,4 @@ def summarize_orders(
         # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
         order.remove(derived)
         order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]).tolist())), derived)
-    joint_causes = [
-        item
-        for item in list_joint_causes(summary, pilot)
-        if len(item.effects) >= _MIN_FACTOR_SIZE or item.is_tied
-    ]
-    return Orders(order, selected, is_parent, positions, joint_causes)
+    return order

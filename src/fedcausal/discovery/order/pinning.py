@@ -2,12 +2,11 @@
 
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from dataclasses import replace
 
 import numpy as np
 
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
-from fedcausal.discovery.order.orders import Orders, find_orders, find_precedence, summarize_orders
+from fedcausal.discovery.order.orders import Orders, build_orders, find_orders
 from fedcausal.independence.family.design import PinnedOrders
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.errors import InputError
@@ -27,7 +26,6 @@ def resolve_orders(
     pool: Executor | None = None,
 ) -> Orders:
     """Restrict `pinned` to `variables`. If it lacks one, or contradicts `knowledge`, sample new orders."""
-    must_precede = find_precedence(summary, knowledge)
     if pinned and set(variables) <= set(pinned.consensus):
         if not pinned.positions or len(pinned.positions) % (2 * len(pinned.consensus)):
             raise InputError(
@@ -41,6 +39,5 @@ def resolve_orders(
             is_earlier &= row[:, None] < row
         if not (knowledge.must_precede & ~is_earlier).any():
             ranks = positions.argsort(axis=1, kind="stable").argsort(axis=1, kind="stable").astype(np.int16)
-            orders = summarize_orders(summary, ranks, must_precede & is_earlier)
-            return replace(orders, consensus=columns.argsort(kind="stable").tolist())
+            return build_orders(summary, ranks, columns.argsort(kind="stable").tolist(), pool)
     return find_orders(summary, knowledge, pool)

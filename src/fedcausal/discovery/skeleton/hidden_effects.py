@@ -26,10 +26,12 @@ def measure_hidden_effects(
     `positions` are the sampled orders, and `uppers[x]` is the bound of the pair's test.
     """
     effects = measure_effect_norms(summary, y, parents)
-    others = [item for item in np.argsort(-effects, kind="stable").tolist() if item not in parents | {y}]
+    ranked = np.argsort(-effects, kind="stable")[: len(parents) + 1 + _MAX_ADDED_COUNT].tolist()
+    others = [item for item in ranked if item not in parents and item != y]
     last_positions = np.maximum(positions, positions[:, [y]])
     for variable in [*sorted(parents), *others[:_MAX_ADDED_COUNT]]:
-        shares = ((positions[:, [variable]] > last_positions) == (variable in parents)).mean(axis=0)
+        counts = (positions[:, variable, None] > last_positions).view(np.uint8).sum(axis=0, dtype=np.uint16)
+        shares = (counts if variable in parents else len(positions) - counts) / len(positions)
         shares[variable] = 0
         if shares.any():
             changed = measure_effect_norms(summary, y, parents ^ {variable})

@@ -1,8 +1,7 @@
 """Selects each variable's parents among the earlier ones: first by moment tests, then within its families."""
 
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from functools import cache
+from itertools import chain, compress, islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,11 +10,10 @@ from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester, TestSteps
-from fedcausal.independence.family.verdicts import Test, TestKey, choose_test
-from fedcausal.independence.moment.covariances import Indices
+from fedcausal.independence.family.verdicts import Test, TestKey, choose_test, create_key
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_correlations, measure_adjustments
-from fedcausal.numerics.linear_algebra import compute_norm, multiply
+from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
 Parents = dict[int, frozenset[int]]
@@ -27,28 +25,40 @@ def list_moment_keys(
     summary: Summary, tested: Sequence[int], y: int, parents: frozenset[int]
 ) -> list[TestKey]:
     """Return the test of each of `tested` given the other `parents`, without those that only cost sites."""
-    is_costly = multiply(summary.row_counts, summary.is_held[:, [y]] & ~summary.is_held) > 0
-    if y in summary.inputs or not is_costly[list(parents)].any():
-        return [TestKey(x, y, parents - {x}) for x in tested]
+    sets = summary.cache_result(
+        (_list_moment_sets, y, parents), lambda: _list_moment_sets(summary, y, parents)
+    )
+    return [create_key((x, y, sets[x], None)) for x in tested]
+
+
+def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list[frozenset[int]]:
+    """Return the set of each variable's test."""
+    members, sets = sorted(parents), [parents] * len(summary.bases)
+    for x in members:
+        sets[x] = parents - {x}
+    is_costly = (summary.is_held[:, [y]] & ~summary.is_held)[summary.row_counts > 0].any(axis=0)
+    if y in summary.inputs or not is_costly[members].any():
+        return sets
     starts, _, errors = summary.correlations
     limits = parameters.MAX_OMITTED_Z * errors[starts[y], starts[:-1]]
 
-    @cache
-    def find_omitted(given: frozenset[int]) -> tuple[Indices, NDArray[np.bool_]]:
-        members = np.array(sorted(given))
-        adjustments = np.where(
-            is_costly[members, None], measure_adjustments(summary, y, members.tolist()), np.inf
-        )
-        ranks = adjustments.argsort(axis=0, kind="stable")
-        return members[ranks].T, (np.take_along_axis(adjustments, ranks, 0).cumsum(axis=0) < limits).T
+    def find_kept(given: list[int], tested: slice) -> NDArray[np.bool_]:
+        """Return [tested variable, member of `given`]."""
+        adjustments = np.where(is_costly[given], measure_adjustments(summary, y, given).T[tested], np.inf)
+        ranks, is_kept = adjustments.argsort(axis=1, kind="stable"), np.empty(adjustments.shape, np.bool_)
+        rows = np.arange(len(ranks))[:, None]
+        is_kept[rows, ranks] = ~(adjustments[rows, ranks].cumsum(axis=1) < limits[tested, None])
+        return is_kept
 
-    keys = []
-    for x in tested:
-        if given := parents - {x}:
-            members, is_omitted = find_omitted(given)
-            given = summary.add_selectors(given.difference(members[x, is_omitted[x]].tolist())) - {x}
-        keys.append(TestKey(x, y, given))
-    return keys
+    patterns = find_kept(members, slice(None)).view(f"V{len(members)}").ravel().tolist()
+    subsets = {item: summary.add_selectors(frozenset(compress(members, item))) for item in set(patterns)}
+    sets = [subsets[item] - {x} if x in subsets[item] else subsets[item] for x, item in enumerate(patterns)]
+    for x in members:
+        given = [item for item in members if item != x]
+        if is_costly[given].any():
+            given = list(compress(given, find_kept(given, slice(x, x + 1))[0]))
+        sets[x] = summary.add_selectors(frozenset(given)) - {x}
+    return sets
 
 
 def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parents:
@@ -63,11 +73,9 @@ def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parent
             summary, y, declared[y].union(np.flatnonzero(is_parent[y]).tolist()), declared[y]
         )
     for _ in range(_MAX_SWEEP_COUNT):
-        tests = defaultdict(list)
-        for test in tester.run_tests(
-            [key for y in active for key in list_moment_keys(summary, order[: order.index(y)], y, parents[y])]
-        ):
-            tests[test.key.y].append(test)
+        keys = {y: list_moment_keys(summary, order[: positions[y]], y, parents[y]) for y in active}
+        results = iter(tester.run_tests(list(chain.from_iterable(keys.values()))))
+        tests = {y: list(islice(results, len(own_keys))) for y, own_keys in keys.items() if own_keys}
         revised = {
             y: _revise_parents(summary, own_tests, parents[y], declared[y]) for y, own_tests in tests.items()
         }

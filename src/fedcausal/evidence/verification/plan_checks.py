@@ -7,6 +7,7 @@ from fedcausal.evidence.bundle.stored_answers import CheckedAnswers
 from fedcausal.evidence.concealment import list_plan_withholders
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import format_count, join_names
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.plans import extend_plan, iterate_derivations
 from fedcausal.protocol.roster import Roster
@@ -17,6 +18,7 @@ def check_plan(
     bodies: Mapping[AnswerKey, bytes],
     contents: Mapping[str, bytes],
     withheld_sites: Collection[str],
+    cache: EngineCache,
 ) -> Check:
     """`contents` has each encoded `RoundContent` of the bundle, by digest."""
     if names := list_plan_withholders(roster, withheld_sites):
@@ -33,7 +35,7 @@ def check_plan(
         f"plan round {digest} is not in the roster" for digest in sorted(contents.keys() - expected_digests)
     ]
     for sources, plan_round in () if problems else iterate_derivations(roster):
-        content = derive_plan_round(sources, CheckedAnswers(bodies, sources, contents))
+        content = derive_plan_round(sources, CheckedAnswers(bodies, sources, contents), cache=cache)
         if extend_plan(sources, content).rounds[-1] != plan_round:
             problems.append(
                 f"plan round {plan_round.content_digest} does not follow from the answers of its sources"

@@ -34,6 +34,7 @@ from fedcausal.evidence.verification.trusted_keys import TrustedKeys, check_trus
 from fedcausal.evidence.wording import describe_key
 from fedcausal.graph.phrases import join_names
 from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
 from fedcausal.independence.segments import decode_segment
 from fedcausal.protocol.answers import AnswerKey
@@ -158,6 +159,7 @@ class _Verifier:
         if self._withheld_sites:
             self._limits.append(f"the answers of {join_names(self._withheld_sites)} are withheld")
         self._bodies: dict[AnswerKey, bytes] = {}
+        self._engines = EngineCache()
         # Tests that the replay needed and had to compute.
         self._missing_segments: list[bytes] = []
 
@@ -170,6 +172,7 @@ class _Verifier:
             CheckedAnswers(self._bodies, roster, self._contents),
             decided_tests,
             irregular_names=self._bundle.manifest.irregular_names,
+            cache=self._engines,
         )
 
     def run_checks(self, trusted_keys: TrustedKeys | None) -> Iterator[Check]:
@@ -290,7 +293,7 @@ class _Verifier:
         return check
 
     def _check_plan(self) -> Check:
-        return check_plan(self._roster, self._bodies, self._contents, self._withheld_sites)
+        return check_plan(self._roster, self._bodies, self._contents, self._withheld_sites, self._engines)
 
     def _check_tests(self) -> Check:
         if not is_recomputable(self._roster):

@@ -55,9 +55,9 @@ def apply_information(information: Floats, weights: Floats) -> Floats:
         for column in range(len(information)):
             products[row, column] = 0.0
         for term in range(len(information)):
-            if weight := weights[row, term]:
-                for column in range(len(information)):
-                    products[row, column] += weight * information[term, column]
+            weight = weights[row, term]
+            for column in range(len(information) if weight else 0):
+                products[row, column] += weight * information[term, column]
     return products
 
 

@@ -83,6 +83,10 @@ class _Decisions(NamedTuple):
     is_contradicted: NDArray[np.bool_]
 
 
+# By content digest, and the indices of the strata whose answers are fitted.
+LoadedRounds = dict[tuple[str, tuple[int, ...]], tuple[RoundDesign, list[FittedRegression]]]
+
+
 def load_design(dictionary: Dictionary, plan_round: PlanRound, source: StoredInputs) -> RoundDesign:
     """Convert to the indices of `dictionary`. A variable that it lacks or redefines gets a higher one."""
     indices, new_indices = (
@@ -100,19 +104,42 @@ def load_design(dictionary: Dictionary, plan_round: PlanRound, source: StoredInp
 
 
 class FamilyEngine:
-    def __init__(self, roster: Roster, source: StoredInputs, summary: Summary, pool: Executor) -> None:
+    def __init__(
+        self,
+        roster: Roster,
+        source: StoredInputs,
+        summary: Summary,
+        pool: Executor,
+        loaded_rounds: LoadedRounds,
+    ) -> None:
+        """`loaded_rounds` are from an engine with the same `summary`. They are replaced by this one's."""
         self._roster, self._source, self._summary, self._pool = roster, source, summary, pool
         self._strata = select_strata(roster)
         self._site_indices = np.array([stratum.site_index for stratum in self._strata], np.int64)
         self._is_export = find_export_strata(self._strata)
         own_rounds = roster.plan.rounds if roster.plan else ()
-        self.designs = [load_design(roster.dictionary, item, source) for item in own_rounds]
-        # All rounds of the roster's plan. A test key has an index in this list.
-        self.regressions = [
-            item
-            for plan_round, design in zip(own_rounds, self.designs, strict=True)
-            for item in self._fit_round(plan_round, design)
+        earlier_rounds = loaded_rounds.copy()
+        loaded_rounds.clear()
+
+        def load_round(
+            plan_round: PlanRound, indices: Sequence[int]
+        ) -> tuple[RoundDesign, list[FittedRegression]]:
+            key = plan_round.content_digest, tuple(indices)
+            if not (loaded := earlier_rounds.get(key)):
+                design = load_design(roster.dictionary, plan_round, source)
+                loaded = design, list(self._fit_round(plan_round, design, indices))
+            loaded_rounds[key] = loaded
+            return loaded
+
+        rounds = [
+            load_round(
+                item, [i for i, own in enumerate(self._strata) if item.query_id in own.cohort.query_ids]
+            )
+            for item in own_rounds
         ]
+        self.designs = [design for design, _ in rounds]
+        # All rounds of the roster's plan. A test key has an index in this list.
+        self.regressions = [item for _, regressions in rounds for item in regressions]
         # For each other list of queries that cohorts answered: its regressions by child, the latest first.
         self._other_plans: list[dict[int, list[FittedRegression]]] = []
         own_ids = {item.query_id for item in own_rounds}
@@ -123,8 +150,7 @@ class FamilyEngine:
         for query_ids, indices in groups.items():
             by_child = defaultdict[int, list[FittedRegression]](list)
             for plan_round in map(roster.plan_rounds.__getitem__, reversed(query_ids)):
-                design = load_design(roster.dictionary, plan_round, source)
-                for item in self._fit_round(plan_round, design, indices):
+                for item in load_round(plan_round, indices)[1]:
                     by_child[item.regression.child].append(item)
             self._other_plans.append(dict(by_child))
 
@@ -169,16 +195,12 @@ class FamilyEngine:
         return descriptions
 
     def _fit_round(
-        self, plan_round: PlanRound, design: RoundDesign, indices: Sequence[int] | None = None
+        self, plan_round: PlanRound, design: RoundDesign, indices: Sequence[int]
     ) -> Iterator[FittedRegression]:
-        """Fit the answers of the strata at `indices`, by default all that answered the round."""
+        """Fit the answers of the strata at `indices`."""
         query = self._source.get_round_content(plan_round).query
         if not isinstance(query, FamilyQuery):
             return
-        if indices is None:
-            indices = [
-                i for i, item in enumerate(self._strata) if plan_round.query_id in item.cohort.query_ids
-            ]
         keys = [
             AnswerKey(self._strata[i].site_name, self._strata[i].cohort.cohort_id, query) for i in indices
         ]

@@ -42,7 +42,7 @@ class Estimates(NamedTuple):
 
     @property
     def site_counts(self) -> Indices:
-        return np.count_nonzero(self.site_precisions, axis=1)  # type: ignore[no-any-return]
+        return np.count_nonzero(self.site_precisions, axis=1)
 
     def select_rows(self, rows: Indices | NDArray[np.bool_]) -> "Estimates":
         return Estimates._make(column[rows] for column in self)

@@ -1,7 +1,9 @@
 """The tests of one search, by the indices of its own variables."""
 
 from collections.abc import Callable, Generator, Mapping, Sequence
-from itertools import islice
+from functools import cached_property
+from itertools import chain, islice, repeat
+from operator import itemgetter
 from statistics import NormalDist
 from typing import Any, TypeVar
 
@@ -10,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.terms import FeatureId, Term
-from fedcausal.independence.family.verdicts import Test, TestKey
+from fedcausal.independence.family.verdicts import Test, TestKey, create_test
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_adjustments
 from fedcausal.independence.parameters import REPLICATE_COUNT
@@ -57,26 +59,31 @@ class Tester:
             self.regressions |= usable
             self.rounds.append(list(usable))
             start += len(regressions)
+        self._positions, self._dictionary_size = positions, len(summary.bases)
         self.has_tables = any(item.is_table for item in self.regressions.values())
         self.min_effect = rule.limits.min_effect
         self._tests: dict[TestKey, Test] = {}
 
     def run_tests(self, keys: Sequence[TestKey]) -> list[Test]:
         """A set of more than `max_depth` variables gets the moment test of its most relevant members."""
-        requests = {key: self._limit_depth(key) for key in keys if key not in self._tests}
-        for method in (Method.MOMENT, Method.FAMILY):
-            new_keys = [key for key in dict.fromkeys(requests.values()) if _get_method(key) == method]
-            if new_keys:
-                records = self._rule.get_records(self.build_batch(new_keys, method))
-                self._tests.update(zip(new_keys, self._convert_records(new_keys, records), strict=True))
+        tests = self._tests
+        new_keys = [key for key in keys if key not in tests]
+        requests = {key: self._limit_depth(key) for key in new_keys if len(key.given) > self.max_depth}
+        if requests:
+            new_keys = [requests.get(key, key) for key in new_keys]
+        new_keys = list(dict.fromkeys(new_keys))
+        for rows, batch in self.split_by_method(new_keys):
+            own_keys = [new_keys[row] for row in rows]
+            tests.update(
+                zip(own_keys, self._convert_records(own_keys, self._rule.get_records(batch)), strict=True)
+            )
         for key, limited in requests.items():
-            if key != limited:
-                test = self._tests[limited]
-                is_truncated = test.verdict != Verdict.INDEPENDENT
-                self._tests[key] = (
-                    test._replace(verdict=Verdict.INCONCLUSIVE, is_truncated=True) if is_truncated else test
-                )
-        return [self._tests[key] for key in keys]
+            test = tests[limited]
+            is_truncated = test.verdict != Verdict.INDEPENDENT
+            tests[key] = (
+                test._replace(verdict=Verdict.INCONCLUSIVE, is_truncated=True) if is_truncated else test
+            )
+        return list(map(tests.__getitem__, keys))
 
     def run_steps(self, runs: Mapping[int, TestSteps[Result]]) -> dict[int, Result]:
         """Advance independent `runs` in lockstep, so that their tests form one batch. The order is kept."""
@@ -96,9 +103,11 @@ class Tester:
     def is_table_test(self, key: TestKey) -> bool:
         return key.regression is not None and self.regressions[key.regression].is_table
 
-    def get_term_effects(self, regression_index: int) -> dict[Term, float]:
+    def get_term_effects(self, regression_index: int) -> Mapping[Term, float]:
         """Return the `term_effects` of the regression's first family, without those of hidden variables."""
-        positions = {variable: position for position, variable in enumerate(self.variables.tolist())}
+        positions = self._positions
+        if len(positions) == self._dictionary_size:
+            return self._get_effects(regression_index)
         return {
             tuple(FeatureId(positions[variable], position) for variable, position in term): effect
             for term, effect in self._get_effects(regression_index).items()
@@ -121,76 +130,73 @@ class Tester:
 
     def build_batch(self, keys: Sequence[TestKey], method: Method) -> TestBatch:
         """Return `keys`, which all have `method`, by the indices of the dictionary."""
-        sets = np.full((len(keys), max((len(key.given) for key in keys), default=0)), NO_VARIABLE, np.int16)
-        for row, key in zip(sets, keys, strict=True):
-            row[: len(key.given)] = sorted(key.given)
-        indices = np.append(self.variables, NO_VARIABLE).astype(np.int16)
-        x, y = indices[[key.x for key in keys]], indices[[key.y for key in keys]]
+        set_rows: dict[frozenset[int], int] = {}
+        rows = [set_rows.setdefault(key.given, len(set_rows)) for key in keys]
+        sizes = np.fromiter(map(len, set_rows), np.int64)
+        sets = np.full((len(sizes), sizes.max(initial=0)), NO_VARIABLE, np.int16)
+        members = np.fromiter(chain.from_iterable(map(sorted, set_rows)), np.int64)
+        sets[np.arange(sets.shape[1]) < sizes[:, None]] = self.variables[members]
+        x, y = (self.variables[ends] for ends in _list_ends(keys))
         if method == Method.MOMENT:
-            return create_batch(x, y, indices[sets])
+            return create_batch(x, y, sets.take(rows, axis=0))
         regressions = np.array([key.regression for key in keys], np.int16).reshape(len(keys), 1)
-        return create_batch(x, y, indices[sets], regressions, method)
+        return create_batch(x, y, sets.take(rows, axis=0), regressions, method)
 
     def split_by_method(self, keys: Sequence[TestKey]) -> list[tuple[list[int], TestBatch]]:
         """Return one batch for each method in `keys`, with the indices in `keys` of its tests."""
-        batches = []
-        for method in (Method.MOMENT, Method.FAMILY):
-            if rows := [row for row, key in enumerate(keys) if _get_method(key) == method]:
-                batches.append((rows, self.build_batch([keys[row] for row in rows], method)))
-        return batches
+        moment_rows = [row for row, key in enumerate(keys) if key.regression is None]
+        family_rows = [row for row, key in enumerate(keys) if key.regression is not None]
+        return [
+            (rows, self.build_batch([keys[row] for row in rows], method))
+            for method, rows in ((Method.MOMENT, moment_rows), (Method.FAMILY, family_rows))
+            if rows
+        ]
 
     def _limit_depth(self, key: TestKey) -> TestKey:
-        if len(key.given) <= self.max_depth:
-            return key
         members = sorted(key.given)
         ranks = np.argsort(-measure_adjustments(self.summary, key.y, members)[:, key.x], kind="stable")
         return TestKey(key.x, key.y, frozenset(members[rank] for rank in ranks[: self.max_depth]))
 
     def _convert_records(self, keys: Sequence[TestKey], records: Records) -> list[Test]:
-        summary, outcomes, errors = self.summary, self._rule.judge_records(records), compute_errors(records)
-        sizes, tests = np.diff(summary.correlations.starts).tolist(), []
+        """`keys` have one method."""
+        summary, outcomes, (x, y) = self.summary, self._rule.judge_records(records), _list_ends(keys)
+        is_family, is_untestable = keys[0].regression is not None, outcomes.verdict == Verdict.UNTESTABLE
+        # A derived `x` may cause `y`, so a moment test given a set that fixes it shows nothing.
+        for row in () if is_family else np.flatnonzero(np.isin(x, list(summary.inputs))).tolist():
+            first, second, given, _ = keys[row]
+            is_untestable[row] |= summary.is_fixed(first, given) and not summary.is_fixed(second, given)
+        x_positions = np.where(x < y, records["x_position"], records["y_position"])
+        y_positions = np.where(x < y, records["y_position"], records["x_position"])
+        # The plan's summary can have more directions of the child than that of this roster.
+        y_positions = np.minimum(y_positions, np.diff(summary.correlations.starts)[y] - 1)
         columns = (
-            outcomes.verdict,
-            np.where(records["is_negative"], -records["effect"], records["effect"]),
-            errors,
-            outcomes.noise_error,
-            records["misfit"] + records["path_misfit"],
-            records[["x_position", "y_position"]],
-            records["slope_ratio"],
-            outcomes.is_nonlinear,
-            outcomes.site_specific,
+            keys,
+            map(_VERDICTS.__getitem__, outcomes.verdict.tolist()),
+            np.where(records["is_negative"], -records["effect"], records["effect"]).tolist(),
+            compute_errors(records).tolist(),
+            outcomes.noise_error.tolist(),
+            (records["misfit"] + records["path_misfit"]).tolist(),
+            zip(x_positions.tolist(), y_positions.tolist(), strict=True),
+            records["slope_ratio"].tolist(),
+            outcomes.is_nonlinear.tolist(),
+            repeat(False, len(keys)),
+            outcomes.site_specific.tolist(),
+            (is_family & (x_positions > 0) & (x_positions < self._shape_stops[x])).tolist(),
         )
-        for key, (verdict, *figures, positions, slope_ratio, is_nonlinear, is_site_specific) in zip(
-            keys, zip(*(column.tolist() for column in columns), strict=True), strict=True
-        ):
-            x, y, given, regression = key
-            # A derived `x` may cause `y`, so a moment test given a set that fixes it shows nothing.
-            is_fixed = regression is None and summary.is_fixed(x, given) and not summary.is_fixed(y, given)
-            if verdict == Verdict.UNTESTABLE or is_fixed:
-                tests.append(Test(key, Verdict.UNTESTABLE))
-                continue
-            x_position, y_position = positions if x < y else positions[::-1]
-            effect, error, noise_error, misfit = figures
-            tests.append(
-                Test(
-                    key,
-                    _VERDICTS[verdict],
-                    effect,
-                    error,
-                    noise_error,
-                    misfit,
-                    # The plan's summary can have more directions of the child than that of this roster.
-                    (x_position, min(y_position, sizes[y] - 1)),
-                    slope_ratio,
-                    is_nonlinear,
-                    is_site_specific=is_site_specific,
-                    is_learned_shape=regression is not None
-                    and summary.has_shapes(x)
-                    and 0 < x_position < summary.bases[x].main_count,
-                )
-            )
+        tests = list(map(create_test, zip(*columns, strict=True)))
+        for row in np.flatnonzero(is_untestable).tolist():
+            tests[row] = Test(keys[row], Verdict.UNTESTABLE)
         return tests
 
+    @cached_property
+    def _shape_stops(self) -> NDArray[np.int64]:
+        """By variable: the position after its last learned shape, or 0 without any."""
+        summary = self.summary
+        return np.array(
+            [item.main_count * summary.has_shapes(index) for index, item in enumerate(summary.bases)]
+        )
 
-def _get_method(key: TestKey) -> Method:
-    return Method.MOMENT if key.regression is None else Method.FAMILY
+
+def _list_ends(keys: Sequence[TestKey]) -> list[NDArray[np.int64]]:
+    """Return x and y."""
+    return [np.fromiter(map(itemgetter(field), keys), np.int64, len(keys)) for field in (0, 1)]

@@ -1,5 +1,7 @@
 """A test's record, and the verdict that its interval gives."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,7 +24,7 @@ class TestKey(NamedTuple):
 
     @property
     def pair(self) -> Pair:
-        return self.x, self.y
+        return self[:2]
 
 
 class Test(NamedTuple):
@@ -55,6 +57,11 @@ class Test(NamedTuple):
     @property
     def upper(self) -> float:
         return min(float(abs(self.effect) + self.lack_of_fit + parameters.INDEPENDENT_Z * self.error), 1.0)
+
+
+# These take a tuple of all fields, and are three times as fast as the constructors.
+create_key: Callable[[tuple[Any, ...]], TestKey] = partial(tuple.__new__, TestKey)
+create_test: Callable[[tuple[Any, ...]], Test] = partial(tuple.__new__, Test)
 
 
 def compute_notable_effects(summary: Summary, x: Any, y: Any) -> Any:

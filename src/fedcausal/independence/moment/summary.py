@@ -1,11 +1,11 @@
 """What the plan uses of the first round: pooled correlations, feature bases, and who has which variables."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,6 +38,10 @@ _MIN_CURVED_SHARE = 0.1
 _MIN_MASK_CORRELATION = 0.7
 # A variable that is recorded more often than this leaves the other most of its range.
 _MAX_TRUNCATED_SHARE = 0.8
+# A plan and its search cache about 6.
+_MAX_RESULTS_PER_VARIABLE = 20
+
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,15 @@ class Summary:
     square_correlations: Floats
     # By stratum.
     row_counts: Floats
+    _results: dict[Hashable, Any] = field(default_factory=dict, init=False, repr=False, compare=False)
+
+    def cache_result(self, key: Hashable, compute: Callable[[], Result]) -> Result:
+        """Return `compute()`, a function of the summary and `key` that a plan and its searches all need."""
+        if (result := self._results.get(key)) is None:
+            if len(self._results) > _MAX_RESULTS_PER_VARIABLE * len(self.bases):
+                self._results.clear()
+            result = self._results[key] = compute()
+        return result
 
     @cached_property
     def deviations(self) -> Floats:
@@ -137,6 +150,10 @@ class Summary:
     def _own_rows(self) -> list[list[int]]:
         return [list(range(*bounds)) for bounds in pairwise(self.correlations.starts.tolist())]
 
+    @cached_property
+    def _count_ranks(self) -> list[tuple[float, int]]:
+        return [(float(self.pair_counts[:, item, item].sum()), item) for item in range(len(self.bases))]
+
     def select_variables(self, variables: Sequence[int]) -> "Summary":
         """Return the summary of the ascending `variables`, whose positions become their indices."""
         if len(variables) == len(self.bases):
@@ -206,9 +223,7 @@ class Summary:
 
     def estimate_row_count(self, variables: Iterable[int]) -> float:
         """Estimate the complete cases: each variable is observed as often as with its best predecessor."""
-        members = sorted(
-            variables, key=lambda variable: (self.pair_counts[:, variable, variable].sum(), variable)
-        )
+        members = sorted(variables, key=self._count_ranks.__getitem__)
         counts = self.pair_counts[:, np.array(members)[:, None], members]
         shares = np.minimum(counts / np.maximum(counts.diagonal(axis1=1, axis2=2), 1)[:, :, None], 1)
         return float(multiply(counts[:, 0, 0], np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1)))

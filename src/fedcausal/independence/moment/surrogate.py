@@ -6,16 +6,18 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.numerics.linear_algebra import invert, multiply, solve
+from fedcausal.numerics.conditioning import condition_features, regress_features
 
 
 def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:
     """Return the covariances of the features at `rows`, given those at `conditioners`."""
-    indices, count = [*conditioners, *rows], len(conditioners)
-    block = matrix.take(indices, axis=0).take(indices, axis=1)
-    return block[count:, count:] - multiply(
-        block[count:, :count], solve(block[:count, :count], block[:count, count:])
-    )
+    return condition_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))  # type: ignore[no-any-return]
+
+
+def _regress_features(
+    matrix: Floats, conditioners: list[int], rows: Sequence[int] = ()
+) -> tuple[Floats, ...]:
+    return regress_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))  # type: ignore[no-any-return]
 
 
 def compute_correlations(summary: Summary, x: int, y: int, given: Iterable[int]) -> Floats:
@@ -25,7 +27,7 @@ def compute_correlations(summary: Summary, x: int, y: int, given: Iterable[int])
         summary.get_matrix(y, x), summary.list_rows([x, y]), summary.list_rows(sorted(given))
     )
     deviations = np.sqrt(covariances.diagonal())
-    return (covariances / np.outer(deviations, deviations))[:count, count:]
+    return covariances[:count, count:] / (deviations[:count, None] * deviations[count:])
 
 
 def compute_shifts(
@@ -37,31 +39,22 @@ def compute_shifts(
     The residual variances are held fixed. The shift of a variable with several features is the sum of theirs.
     """
     starts, matrix = summary.correlations.starts, summary.get_matrix(y, x)
-    rows, conditioners = starts[[x, y]] + positions, summary.list_rows(sorted(given))
-    cross = matrix[conditioners]
-    precision = invert(cross[:, conditioners])
-    slopes = multiply(precision, cross)
-    first, second = matrix[rows] - multiply(slopes[:, rows].T, cross)
-    shifts = -first * second / np.maximum(matrix.diagonal() - (slopes * cross).sum(axis=0), 1e-6)
-    shifts[conditioners] = slopes[:, rows[0]] * slopes[:, rows[1]] / precision.diagonal()
+    rows, conditioners = (
+        [starts[x] + positions[0], starts[y] + positions[1]],
+        summary.list_rows(sorted(given)),
+    )
+    precisions, slopes, variances, (first, second) = _regress_features(matrix, conditioners, rows)
+    shifts = -first * second / np.maximum(variances, 1e-6)
+    shifts[conditioners] = slopes[:, rows[0]] * slopes[:, rows[1]] / precisions
     return np.add.reduceat(shifts, starts[:-1]) / np.sqrt(first[rows[0]] * second[rows[1]])
 
 
 def measure_adjustments(summary: Summary, y: int, given: Sequence[int]) -> Floats:
     """Return [member, x]: about how much each member of `given` adjusts the correlation of any x with `y`."""
-    starts, matrix, conditioners = (
-        summary.correlations.starts,
-        summary.get_matrix(y),
-        summary.list_rows(given),
-    )
-    cross = matrix[conditioners]
-    precision = invert(cross[:, conditioners])
-    slopes = multiply(precision, cross)
-    slopes /= np.sqrt(np.maximum(matrix.diagonal() - (slopes * cross).sum(axis=0), 1e-6))
-    shifts = (
-        np.abs(slopes)
-        * (np.abs(slopes[:, summary.list_rows([y])]).max(axis=1) / precision.diagonal())[:, None]
-    )
+    starts = summary.correlations.starts
+    precisions, slopes, variances, _ = _regress_features(summary.get_matrix(y), summary.list_rows(given))
+    slopes = np.abs(slopes) / np.sqrt(np.maximum(variances, 1e-6))
+    shifts = slopes * (slopes[:, summary.list_rows([y])].max(axis=1) / precisions)[:, None]
     member_starts = np.cumsum([0, *np.diff(starts)[list(given)]])[:-1]
     return np.maximum.reduceat(np.add.reduceat(shifts, member_starts), starts[:-1], axis=1)
 
@@ -73,10 +66,8 @@ def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -
         summary.get_matrix(y),
         summary.list_rows(given),
     )
-    cross = matrix[conditioners]
-    precision = invert(cross[:, conditioners])
-    variances = matrix.diagonal() - (multiply(precision, cross) * cross).sum(axis=0)
-    variances[conditioners] = 1 / precision.diagonal()
+    precisions, _, variances, _ = _regress_features(matrix, conditioners)
+    variances[conditioners] = 1 / precisions
     return np.asarray((variances / matrix.diagonal())[starts[:-1]].clip(1e-4, 1))
 
 
@@ -85,12 +76,10 @@ def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Flo
     given the rest of `given`.
     """
     matrix, conditioners = summary.get_matrix(y), summary.list_rows(sorted(given))
-    responses, cross = summary.list_rows([y])[: summary.bases[y].main_count], matrix[conditioners]
-    precision = invert(cross[:, conditioners])
-    slopes = multiply(precision, cross)
-    variances = (matrix.diagonal() - (slopes * cross).sum(axis=0)).clip(1e-6)
-    covariances = matrix[responses] - multiply(slopes[:, responses].T, cross)
+    responses = summary.list_rows([y])[: summary.bases[y].main_count]
+    precisions, slopes, variances, covariances = _regress_features(matrix, conditioners, responses)
+    variances = np.maximum(variances, 1e-6)
     squares = (covariances**2 / variances[responses, None]).sum(axis=0) / variances
-    explained = slopes[:, responses] ** 2 / precision.diagonal()[:, None]
+    explained = slopes[:, responses] ** 2 / precisions[:, None]
     squares[conditioners] = (explained / (explained + variances[responses])).sum(axis=1)
     return np.sqrt(np.add.reduceat(squares, summary.correlations.starts[:-1]))

@@ -1,0 +1,38 @@
+"""Lets the rounds of a plan, and the searches that follow it, share the work on their summaries."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from fedcausal.independence.engine import TestEngine
+from fedcausal.protocol.plans import StoredInputs
+from fedcausal.protocol.roster import Roster
+
+
+class EngineCache:
+    """Keeps the latest engine. All sources of one cache must give the same answer to the same key."""
+
+    def __init__(self) -> None:
+        self._latest: TestEngine | None = None
+        self._key: object = None
+
+    def load_engine(
+        self,
+        roster: Roster,
+        source: StoredInputs,
+        thread_count: int | None = None,
+        irregular_names: Collection[str] | None = None,
+    ) -> TestEngine:
+        """Return the equivalent of a new `TestEngine`."""
+        cohorts = [
+            (site.name, [replace(item, query_ids=()) for item in site.cohorts]) for site in roster.sites
+        ]
+        key = roster.test_code_version, roster.dictionary, cohorts, thread_count, irregular_names
+        if self._latest and key == self._key:
+            engine = self._latest.replace_plan(roster, source)
+        else:
+            # Two engines need not fit in memory.
+            self._latest = None
+            engine = TestEngine(roster, source, thread_count=thread_count, irregular_names=irregular_names)
+        self._latest, self._key = engine, key
+        return engine
