@@ -12,8 +12,6 @@ INDEPENDENT_Z = 3.5
 NOISE_MARGIN = 2.5
 # A smaller effect is no edge, unless it is near a notable odds ratio.
 MIN_EFFECT = 0.002
-# An effect is notable from this log odds ratio, or from this partial correlation if that is less.
-NOTABLE_LOG_ODDS, NOTABLE_CORRELATION = 0.26, 0.05
 # The lack of fit excuses a significant effect up to this share of a notable one.
 EXCUSED_SHARE = 0.6
 # A test with a wider bound shows no independence.

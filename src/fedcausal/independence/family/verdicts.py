@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fedcausal.independence.family import parameters
-from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.summary import NOTABLE_CORRELATION, Summary
 from fedcausal.protocol.tester import Verdict
 
 Pair = tuple[int, int]
@@ -112,9 +112,7 @@ def choose_test(older: Test, newer: Test) -> Test:
         return newer
     # A family has no polynomials of its response.
     is_unmodelled = (
-        older.is_nonlinear
-        and older.verdict == Verdict.DEPENDENT
-        and abs(older.effect) > parameters.NOTABLE_CORRELATION
+        older.is_nonlinear and older.verdict == Verdict.DEPENDENT and abs(older.effect) > NOTABLE_CORRELATION
     )
     is_wider = 3 * newer.error + newer.lack_of_fit > 3 * older.error + older.lack_of_fit
     is_compatible = (

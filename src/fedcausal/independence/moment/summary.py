@@ -38,6 +38,8 @@ _MIN_CURVED_SHARE = 0.1
 _MIN_MASK_CORRELATION = 0.7
 # A variable that is recorded more often than this leaves the other most of its range.
 _MAX_TRUNCATED_SHARE = 0.8
+# An effect is notable from this log odds ratio, or from this partial correlation if that is less.
+_NOTABLE_LOG_ODDS, NOTABLE_CORRELATION = 0.26, 0.05
 # A plan and its search cache about 6.
 _MAX_RESULTS_PER_VARIABLE = 20
 
@@ -83,10 +85,8 @@ class Summary:
     @cached_property
     def notable_effects(self) -> Floats:
         """[a, b]: the partial correlation of an effect that is large enough to matter."""
-        correlations = coarsen_values(
-            parameters.NOTABLE_LOG_ODDS * np.outer(self.deviations, self.deviations)
-        )
-        return np.minimum(parameters.NOTABLE_CORRELATION, correlations)
+        correlations = coarsen_values(_NOTABLE_LOG_ODDS * np.outer(self.deviations, self.deviations))
+        return np.minimum(NOTABLE_CORRELATION, correlations)
 
     @cached_property
     def observed_shares(self) -> Floats:
