@@ -36,7 +36,7 @@ def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list
     members, sets = sorted(parents), [parents] * len(summary.bases)
     for x in members:
         sets[x] = parents - {x}
-    is_costly = (summary.is_held[:, [y]] & ~summary.is_held)[summary.row_counts > 0].any(axis=0)
+    is_costly = np.asarray((summary.is_held[:, [y]] & ~summary.is_held)[summary.row_counts > 0].any(axis=0))
     if y in summary.inputs or not is_costly[members].any():
         return sets
     starts, _, errors = summary.correlations

@@ -11,13 +11,13 @@ from fedcausal.numerics.conditioning import condition_features, regress_features
 
 def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:
     """Return the covariances of the features at `rows`, given those at `conditioners`."""
-    return condition_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))  # type: ignore[no-any-return]
+    return condition_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))
 
 
 def _regress_features(
     matrix: Floats, conditioners: list[int], rows: Sequence[int] = ()
 ) -> tuple[Floats, ...]:
-    return regress_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))  # type: ignore[no-any-return]
+    return regress_features(matrix, np.array([*conditioners, *rows], np.int64), len(conditioners))
 
 
 def compute_correlations(summary: Summary, x: int, y: int, given: Iterable[int]) -> Floats:
