@@ -122,7 +122,7 @@ def test_cuts_of_an_ordinal_outcome_give_the_proportional_odds_ratio():
     )
     *cuts, common = estimator.estimate_effects(plans[0].estimand.question)
     assert len(cuts) == 2 and common.title == "Common odds ratio of higher stage for drug"
-    assert len(common.sites) == 4 and estimator.list_fitted_effects("stage", "drug") == [*cuts, common]
+    assert len(common.sites) == 4 and estimator.fitted.list_pair_effects("stage", "drug") == [*cuts, common]
     widths = [math.log(effect.combined.upper / effect.combined.lower) for effect in cuts]
     check_estimate(common, -0.5, max_error=0.03, max_margin=max(widths) / 2)
 

@@ -11,7 +11,7 @@ from fedcausal.effects.models import Scope, find_scope, is_numeric
 from fedcausal.effects.moment_effects import MomentEstimator
 from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
 from fedcausal.effects.sensitivity import calibrate_effect
-from fedcausal.effects.stored_effects import list_stored_effects
+from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerSource
@@ -32,17 +32,22 @@ class EffectEstimator:
         fits: Sequence[Fit] = (),
     ) -> None:
         self.consortium = Consortium(roster, source, withheld_sites)
-        self.fits = [fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)]
+        self.fitted = FittedEffects(fits, roster, withheld_sites)
+        self.fits = self.fitted.fits
         self.families = FamilyEstimator(self.consortium, cast(PlanSource, source))
         self.moments = MomentEstimator(self.consortium)
+
+    def load_answers(self) -> None:
+        """Read every answer that an estimate can need. Afterwards no method calls the source."""
+        self.moments.load_answers()
+        self.families.load_answers()
 
     def estimate_effects(
         self, question: EffectQuestion, max_count: int = MAX_CONTRAST_COUNT, suggests_set: bool = True
     ) -> list[Effect]:
         """Return at least one effect, or raise EffectRefusedError with the cause."""
         scope = find_scope(self.consortium, question)
-        fits = select_fits(self.fits, question)
-        effects = list_stored_effects(fits, self.consortium.dictionary)
+        effects = self.fitted.list_effects(question)
         # Without covariates the moments are exact, and a family would have to remove all of its own.
         if not effects and not (obstacle := _describe_obstacle(scope)):
             if effects := self.moments.estimate_effects(scope, max_count):
@@ -50,7 +55,7 @@ class EffectEstimator:
             raise EffectRefusedError(wording.describe_too_few_records(question.names))
         if effects := effects or self.families.estimate_effects(scope):
             return effects[:max_count]
-        if results := [fit.result for fit in fits if fit.result]:
+        if results := [fit.result for fit in select_fits(self.fits, question) if fit.result]:
             raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
         subject = "no stored regression"
         if not self.consortium.has_plan:
@@ -75,16 +80,10 @@ class EffectEstimator:
 
     def list_free_sets(self, exposure: str, outcome: str) -> list[frozenset[str]]:
         """Return the covariates of the pair's stored fits, then those of the outcome's families."""
-        questions = [fit.plan.estimand.question for fit in self.fits]
+        questions = self.fitted.questions
         sets = [frozenset(item.given) for item in questions if item.names == (exposure, outcome, *item.given)]
         sets += [names - {exposure} for names in self.families.list_regressor_sets(outcome)]
         return list(dict.fromkeys(sets))
-
-    def list_fitted_effects(self, x: str, y: str) -> list[Effect]:
-        """Return the effects of every stored fit of either variable on the other."""
-        questions = dict.fromkeys(fit.plan.estimand.question for fit in self.fits)
-        groups = (select_fits(self.fits, item) for item in questions if {*item.names[:2]} == {x, y})
-        return [effect for fits in groups for effect in list_stored_effects(fits, self.consortium.dictionary)]
 
     def _suggest_set(self, scope: Scope) -> str:
         question = scope.question

@@ -23,7 +23,6 @@ from fedcausal.effects.newton_step import ScoreEquations
 from fedcausal.effects.reporting import CohortEstimate, build_effects
 from fedcausal.effects.results import Effect, is_ratio
 from fedcausal.effects.terms import get_line_unit
-from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.family_queries import (
     Family,
     FamilyQuery,
@@ -74,6 +73,12 @@ class FamilyEstimator:
         self._consortium, self._plans = consortium, plans
         self._decoded: dict[tuple[ReleasedCohort, str], list[FamilySums | None]] = {}
         self._read_family = lru_cache(_CACHED_FAMILY_COUNT)(self._load_family)
+
+    def load_answers(self) -> None:
+        for query_id in {item.query_id for locations in self._locations.values() for item in locations}:
+            for cohort in self._consortium.cohorts:
+                if query_id in cohort.cohort.query_ids:
+                    self._read_answer(cohort, query_id)
 
     def list_regressor_sets(self, outcome: str) -> list[frozenset[str]]:
         """Return the variables with a coefficient in each family of `outcome`. Later rounds are first."""
@@ -149,14 +154,14 @@ class FamilyEstimator:
                 locations[family.response.variable].append(_Location(query_id, index, family))
         return dict(locations)
 
+    def _read_answer(self, cohort: ReleasedCohort, query_id: str) -> list[FamilySums | None]:
+        if (cohort, query_id) not in self._decoded:
+            [answer] = self._consortium.read_answers([cohort], self._queries[query_id])
+            self._decoded[cohort, query_id] = decode_family_answer(self._queries[query_id], answer)
+        return self._decoded[cohort, query_id]
+
     def _read_sums(self, cohort: ReleasedCohort, location: _Location) -> FamilySums | None:
-        key, query = (cohort, location.query_id), self._queries[location.query_id]
-        if key not in self._decoded:
-            [answer] = self._consortium.source.get_answers(
-                [AnswerKey(cohort.site, cohort.cohort.cohort_id, query)]
-            )
-            self._decoded[key] = decode_family_answer(query, answer)
-        return self._decoded[key][location.index_in_query]
+        return self._read_answer(cohort, location.query_id)[location.index_in_query]
 
     def _load_family(self, location: _Location) -> tuple[dict[ReleasedCohort, CohortSums], Array]:
         """Return the cohorts that released the family, and `Solution.mean_products`."""

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Iterator, Sequence
-from functools import cached_property
 from itertools import product
 from typing import NamedTuple
 
@@ -59,19 +58,21 @@ class _Contrast(NamedTuple):
 class MomentEstimator:
     def __init__(self, consortium: Consortium) -> None:
         self._consortium = consortium
+        self._table: MomentTable | None = None
         self._scales: dict[str, Scale] = {}
 
     def estimate_effects(self, scope: Scope, max_count: int) -> list[Effect]:
         """Return the correlation, if the pair has one contrast, then each contrast's effect."""
         names, dictionary = scope.question.names[:2], self._consortium.dictionary
         variables = list(map(dictionary.get_index, names))
-        counts = self._table.feature_counts[:, variables]
+        table = self.load_answers()
+        counts = table.feature_counts[:, variables]
         is_selected = np.array([cohort in scope.cohorts for cohort in self._consortium.cohorts])
         if not len(rows := np.flatnonzero(counts.all(axis=1) & is_selected)):
             return []
         self.load_scales(names)
         scales = [select_cohorts(self._scales[name], rows) for name in names]
-        moments = self._table.read_moments(rows, variables, counts.max(axis=0).tolist(), scales)
+        moments = table.read_moments(rows, variables, counts.max(axis=0).tolist(), scales)
         scales[EXPOSURE] = calibrate_distribution(moments, EXPOSURE, scales[EXPOSURE])
         moments, scales = restrict_to_pair(moments, scales)
         contrasts = list(
@@ -86,11 +87,12 @@ class MomentEstimator:
         contrast_count = math.prod(map(_count_contrasts, map(dictionary.get_variable, names)))
         return _note_omissions(effects, contrast_count, dictionary.find_variable(clipped_name))
 
-    @cached_property
-    def _table(self) -> MomentTable:
-        cohorts = self._consortium.cohorts
-        answers = self._consortium.read_answers(cohorts, MomentQuery())
-        return MomentTable(self._consortium.dictionary, [item.cohort for item in cohorts], answers)
+    def load_answers(self) -> MomentTable:
+        if self._table is None:
+            cohorts = self._consortium.cohorts
+            answers = self._consortium.read_answers(cohorts, MomentQuery())
+            self._table = MomentTable(self._consortium.dictionary, [item.cohort for item in cohorts], answers)
+        return self._table
 
     def load_scales(self, names: Collection[str]) -> None:
         """One call for many variables is faster than the calls that `estimate_effects` would make."""
@@ -98,7 +100,7 @@ class MomentEstimator:
             return
         cohorts = self._consortium.cohorts
         columns: dict[str, list[CohortVariable | None]] = {name: [None] * len(cohorts) for name in new_names}
-        answers = self._consortium.read_answers(cohorts, MomentQuery())
+        answers = self.load_answers().answers
         for row, item in enumerate(cohorts):
             marginals, cohort = item.all_marginals, item.cohort
             indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]

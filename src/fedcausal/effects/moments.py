@@ -53,7 +53,7 @@ class MomentTable:
     """Where each variable's features are in each cohort's packed Gram matrix."""
 
     def __init__(self, dictionary: Dictionary, cohorts: Sequence[Cohort], answers: Sequence[Arrays]) -> None:
-        self._answers = answers
+        self.answers = answers
         self._deviations = np.array([answer["noise_deviation"][0] for answer in answers])
         self._min_counts = np.maximum(
             [cohort.noise_plan.min_record_count for cohort in cohorts], MIN_SIGNAL_TO_NOISE * self._deviations
@@ -131,7 +131,7 @@ class MomentTable:
         larger, smaller = (select(rows[:, :, None], rows[:, None, :]) for select in (np.maximum, np.minimum))
         indices = (larger * (larger + 1) >> 1) + smaller
         return np.array(
-            [self._answers[c][name][part] for c, part in zip(cohorts, indices, strict=True)], float
+            [self.answers[c][name][part] for c, part in zip(cohorts, indices, strict=True)], float
         )
 
 

@@ -1,18 +1,36 @@
 """The effects that the stored fits of one question give together."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.effects import wording
-from fedcausal.effects.fit_records import Fit
+from fedcausal.effects.fit_records import Fit, select_fits
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import is_numeric
 from fedcausal.effects.reporting import complete_effect, convert_bounds
-from fedcausal.effects.results import Effect, Interval, SiteInterval
+from fedcausal.effects.results import Effect, EffectQuestion, Interval, SiteInterval
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.roster import Roster
+
+
+class FittedEffects:
+    """The stored fits that apply to a roster. Their effects need no answer."""
+
+    def __init__(self, fits: Sequence[Fit], roster: Roster, withheld_sites: Collection[str]) -> None:
+        self.fits = [fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)]
+        self.questions = list(dict.fromkeys(fit.plan.estimand.question for fit in self.fits))
+        self._dictionary = roster.dictionary
+
+    def list_effects(self, question: EffectQuestion) -> list[Effect]:
+        return list_stored_effects(select_fits(self.fits, question), self._dictionary)
+
+    def list_pair_effects(self, x: str, y: str) -> list[Effect]:
+        """Return the effects of every fit of either variable on the other."""
+        questions = (item for item in self.questions if {item.exposure, item.outcome} == {x, y})
+        return [effect for question in questions for effect in self.list_effects(question)]
 
 
 def list_stored_effects(fits: Sequence[Fit], dictionary: Dictionary) -> list[Effect]:

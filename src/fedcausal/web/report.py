@@ -1,7 +1,7 @@
 """report.html: the web app's graph view, with its assets and data, in one file that makes no request."""
 
-import heapq
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -10,26 +10,27 @@ from fedcausal.effects.fit_records import Fit
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.description.results import DescriptionRequest
 from fedcausal.evidence.description.summaries import describe_variables, is_describable
-from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
+from fedcausal.evidence.explanation.explainer import Explanation
+from fedcausal.evidence.explanation.publication import compute_explanations
+from fedcausal.evidence.explanation.published import PublishedExplanations, PublishedPair, compress_explanation, create_explainer
+from fedcausal.effects.stored_effects import FittedEffects
+from fedcausal.runtime.forked_processes import ForkedMap
 from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.evidence.wording import round_upper_bound
 from fedcausal.independence.inspection import Inspector
-from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
+from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import Roster
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
 from fedcausal.web.offline_page import compress_json, render_app_page
-from fedcausal.web.provenance import Provenance, Publication, append_population, create_provenance_sections
+from fedcausal.web.provenance import Provenance, Publication, append_population, build_provenance, create_provenance_sections
 from fedcausal.web.variable_table import create_variable_table
 
-# Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
-# have them too (journal/web-app.md).
-_MAX_COMPLETE_EDGE_COUNT = 500
-# This many separated pairs have an explanation; the rest have their separating set.
-_MAX_EXPLAINED_SEPARATION_COUNT = 500
 # The browser decompresses only the block of the selected pair.
 _DOSSIERS_PER_BLOCK = 32
+# A fork pays off for this many blocks.
+_MIN_BLOCKS_PER_PROCESS = 3
 _ABRIDGEMENT_NOTICE = (
     "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all "
     "of it, from evidence.zip."
@@ -62,19 +63,35 @@ def render_report(
     publication: Publication | None = None,
     withheld_sites: Collection[str] = (),
     fits: Sequence[Fit] = (),
+    explanations: PublishedExplanations | None = None,
+    process_count: int = 1,
 ) -> str:
-    """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`."""
+    """The file is passed on like a bundle, so it conceals what depends on `withheld_sites`.
+
+    `explanations` must conceal them too. They are computed here if there are none.
+    """
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
-    view = build_graph_view(graph, roster, publication)
-    blocks = _build_blocks(graph, view, PairExplainer(graph, inspector, withheld_sites, roster, fits))
-    data = _ReportData(
-        view=view,
-        dossier_blocks=blocks,
-        provenance_html=str(create_provenance_sections(view)),
-        variables_html=_render_variables(roster, inspector, withheld_sites),
-        abridgement_notice=_ABRIDGEMENT_NOTICE,
-        separations=_list_separations(graph),
-    )
+    explainer = create_explainer(graph, inspector, withheld_sites, roster, fits, explanations)
+    pairs = (explanations or compute_explanations(graph, roster, inspector, withheld_sites, process_count)).pairs
+    fitted_pairs = {frozenset(item.names[:2]) for item in FittedEffects(fits, roster, withheld_sites).questions}
+    pairs = [
+        compress_explanation(explainer.explain_pair(pair.x, pair.y), is_complete=True)
+        if {pair.x, pair.y} in fitted_pairs
+        else pair
+        for pair in pairs
+    ]
+    render_block = partial(_render_block, build_provenance(graph, roster, publication))
+    blocks = [pairs[start : start + _DOSSIERS_PER_BLOCK] for start in range(0, len(pairs), _DOSSIERS_PER_BLOCK)]
+    with ForkedMap(render_block, blocks, min(process_count, len(blocks) // _MIN_BLOCKS_PER_PROCESS)) as rendering:
+        view = build_graph_view(graph, roster, publication)
+        data = _ReportData(
+            view=view,
+            provenance_html=str(create_provenance_sections(view)),
+            variables_html=_render_variables(roster, inspector, withheld_sites),
+            abridgement_notice=_ABRIDGEMENT_NOTICE,
+            separations=_list_separations(graph),
+            dossier_blocks=rendering.collect_results(),
+        )
     return render_app_page(
         "report",
         msgspec.json.encode(data),
@@ -90,43 +107,18 @@ def _render_variables(roster: Roster, inspector: Inspector | None, withheld_site
     return str(create_variable_table(description))
 
 
-def _build_blocks(
-    graph: GraphDocument, provenance: Provenance, explainer: PairExplainer
-) -> list[_DossierBlock]:
-    findings = _select_findings(graph)
-    evidence = explainer.load_evidence(findings)
-    complete_count = min(len(graph.edges), _MAX_COMPLETE_EDGE_COUNT)
+def _render_block(provenance: Provenance, pairs: Sequence[PublishedPair]) -> _DossierBlock:
+    def read_entry(pair: PublishedPair) -> Explanation:
+        entry = pair.read_explanation()
+        return entry if pair.is_complete else replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE))
 
-    def explain_finding(index: int) -> Explanation:
-        is_complete = index < complete_count
-        entry = explainer.explain_finding(findings[index], evidence, is_complete)
-        return entry if is_complete else replace(entry, notices=(*entry.notices, _ABRIDGEMENT_NOTICE))
-
-    def build_block(start: int) -> _DossierBlock:
-        entries = list(map(explain_finding, range(start, min(start + _DOSSIERS_PER_BLOCK, len(findings)))))
-        dossiers = [str(create_dossier(provenance, entry, None)) for entry in entries]
-        return _DossierBlock(
-            pairs=[(entry.x, entry.y) for entry in entries],
-            content=compress_json(msgspec.json.encode(dossiers)),
-            stabilities=[entry.stability for entry in entries if entry.stability],
-        )
-
-    return list(map(build_block, range(0, len(findings), _DOSSIERS_PER_BLOCK)))
-
-
-def _select_findings(graph: GraphDocument) -> list[Edge | Separation]:
-    """Of the separated pairs, prefer those that a site disputes, then those that needed most adjustment."""
-    separations = heapq.nsmallest(
-        _MAX_EXPLAINED_SEPARATION_COUNT,
-        graph.separated,
-        key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper),
+    entries = list(map(read_entry, pairs))
+    dossiers = [str(create_dossier(provenance, entry, None)) for entry in entries]
+    return _DossierBlock(
+        pairs=[(entry.x, entry.y) for entry in entries],
+        content=compress_json(msgspec.json.encode(dossiers)),
+        stabilities=[entry.stability for entry in entries if entry.stability],
     )
-    return [*sorted(graph.edges, key=_rank_edge), *separations]
-
-
-def _rank_edge(edge: Edge) -> tuple[bool, float]:
-    """Adjacent pairs first, then the strongest."""
-    return edge.status != "adjacent", -((edge.weakest_test and edge.weakest_test.effect) or 0.0)
 
 
 def _list_separations(graph: GraphDocument) -> list[tuple[int, int, list[int], float, bool]]:

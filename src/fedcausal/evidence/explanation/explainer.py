@@ -116,6 +116,13 @@ class PairExplainer:
 
         return EffectEstimator(self._roster, self._inspector.source, self._withheld_sites, self._fits)
 
+    def load_inputs(self) -> None:
+        """Load what all explanations share, so that forked processes neither repeat it nor call the source."""
+        _ = self._adjustment_finder
+        if self._inspector and self._estimator and self._estimator.consortium.cohorts:
+            _ = self._inspector.load_engine().summary, self._inspector.has_families
+            self._estimator.load_answers()
+
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_pair(x, y, self._graph.variables)
         finding = self._findings.get(frozenset((x, y)))
@@ -286,7 +293,7 @@ class PairExplainer:
             notices=tuple(self._list_notices(x, y)),
             population=self._graph.population.format_title() if self._graph.population else "",
             holding_sites=self._list_holding_sites(x, y),
-            fitted_effects=tuple(self._estimator.list_fitted_effects(x, y)) if self._estimator else (),
+            fitted_effects=tuple(self._estimator.fitted.list_pair_effects(x, y)) if self._estimator else (),
             conflicts=wording.describe_conflicts(conflicts, _MAX_CONFLICT_COUNT),
         )
 

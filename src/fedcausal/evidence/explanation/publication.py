@@ -1,0 +1,79 @@
+"""Computes the explanations that a graph is published with, on several cores."""
+
+import heapq
+from collections.abc import Collection, Sequence
+from typing import TYPE_CHECKING
+
+from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.findings import Finding
+from fedcausal.evidence.explanation.published import (
+    EXPLANATIONS_FORMAT_VERSION,
+    PublishedExplanations,
+    PublishedPair,
+    compress_explanation,
+)
+from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
+from fedcausal.protocol.roster import Roster
+from fedcausal.runtime.forked_processes import ForkedMap
+from fedcausal.runtime.garbage_collection import reduce_collection_frequency
+
+if TYPE_CHECKING:
+    from fedcausal.independence.inspection import Inspector
+
+# Every edge has an explanation. Adjustment sets and unadjusted effects double its cost, so only this many
+# have them too (journal/web-app.md).
+_MAX_COMPLETE_EDGE_COUNT = 1000
+# This many separated pairs have an explanation; the rest have their separating set.
+_MAX_EXPLAINED_SEPARATION_COUNT = 500
+# Findings in one task of a process. Their tests are read in one batch.
+_EDGE_BATCH_SIZE, _SEPARATION_BATCH_SIZE = 8, 32
+# A fork pays off for this many batches.
+_MIN_BATCHES_PER_PROCESS = 2
+
+
+@reduce_collection_frequency()
+def compute_explanations(
+    graph: GraphDocument,
+    roster: Roster,
+    inspector: "Inspector | None",
+    withheld_sites: Collection[str] = (),
+    process_count: int = 1,
+) -> PublishedExplanations:
+    """The result does not depend on `process_count`, and conceals what depends on `withheld_sites`."""
+    graph = Concealment(roster, withheld_sites).conceal_graph(graph)
+    explainer = PairExplainer(graph, inspector, withheld_sites, roster)
+    complete_edges = set(sorted(graph.edges, key=_rank_edge)[:_MAX_COMPLETE_EDGE_COUNT])
+    edges, separations = graph.edges, _select_separations(graph)
+    batches: list[Sequence[Finding]] = [
+        findings[start : start + size]
+        for findings, size in ((edges, _EDGE_BATCH_SIZE), (separations, _SEPARATION_BATCH_SIZE))
+        for start in range(0, len(findings), size)
+    ]
+
+    def explain_batch(findings: Sequence[Finding]) -> list[PublishedPair]:
+        evidence, flags = explainer.load_evidence(findings), [item in complete_edges for item in findings]
+        return [
+            compress_explanation(explainer.explain_finding(finding, evidence, is_complete), is_complete)
+            for finding, is_complete in zip(findings, flags, strict=True)
+        ]
+
+    if (process_count := min(process_count, len(batches) // _MIN_BATCHES_PER_PROCESS)) > 1:
+        explainer.load_inputs()
+    with ForkedMap(explain_batch, batches, process_count) as explaining:
+        pairs = [pair for batch in explaining.collect_results() for pair in batch]
+    return PublishedExplanations(EXPLANATIONS_FORMAT_VERSION, pairs)
+
+
+def _select_separations(graph: GraphDocument) -> list[Separation]:
+    """Prefer those that a site disputes, then those that needed most adjustment."""
+    return heapq.nsmallest(
+        _MAX_EXPLAINED_SEPARATION_COUNT,
+        graph.separated,
+        key=lambda s: (not s.site_specific, -len(s.given), -s.effect_upper),
+    )
+
+
+def _rank_edge(edge: Edge) -> tuple[bool, float]:
+    """Adjacent pairs first, then the strongest."""
+    return edge.status != "adjacent", -((edge.weakest_test and edge.weakest_test.effect) or 0.0)
