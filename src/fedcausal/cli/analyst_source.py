@@ -92,7 +92,7 @@ class FileSource:
         return describe_variables(self._graph.roster, source, self._graph.withheld_sites, request)
 
     def explain_pair(self, x: str, y: str) -> Explanation:
-        return self._graph.explainer.explain_pair(x, y)
+        return self._graph.explain_pair(x, y)
 
     def estimate_effects(self, request: EffectRequest) -> list[Effect]:
         return self._graph.explainer.estimate_effects(request)

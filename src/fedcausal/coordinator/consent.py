@@ -10,6 +10,7 @@ from fedcausal.coordinator.workers.messages import GraphReference, RosterView
 from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.settings import SearchSettings
 
 
@@ -33,7 +34,12 @@ async def conceal_roster(store: Store, roster_version: str, view: RosterView) ->
 
 
 async def conceal_graph(store: Store, graph: GraphReference) -> GraphReference:
-    return replace(graph, roster=await conceal_roster(store, graph.roster_version, graph.roster))
+    """A graph of an earlier release also gets its published explanations, which replace its answers."""
+    publication = store.state.get_search(graph.search_id).publication
+    view = await conceal_roster(store, graph.roster_version, graph.roster)
+    entry = publication.find_explanations(view.withheld_sites) if publication else None
+    digest = entry.digest if entry and entry.test_code_version != TEST_CODE_VERSION else ""
+    return replace(graph, roster=view, explanations_digest=digest)
 
 
 async def conceal_tests(store: Store, roster_version: str, view: RosterView) -> RosterView:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 
 from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
+from fedcausal.coordinator.explanations import ExplanationWriter
 from fedcausal.coordinator.fits.run import FitSupervisor
 from fedcausal.coordinator.maintenance import Maintenance
 from fedcausal.coordinator.notifications.notifier import Notifier
@@ -48,6 +49,7 @@ class Leader:
         self._runs: dict[str, asyncio.Task[None]] = {}
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         self.notifier = Notifier(self.writer, cluster_id)
+        self.explanation_writer = ExplanationWriter(services, self.writer)
         cluster_duties = (
             maintenance.seal_segments,
             self.upgrade.upgrade_format,
@@ -62,6 +64,7 @@ class Leader:
             self.site_service.discard_idle_uploads,
             self._supervise_searches,
             CatchUp(services, self.site_service, self._planner).request_missed_answers,
+            self.explanation_writer.explain_published_graphs,
             FitSupervisor(services, self.writer, self.site_service).supervise_fits,
         )
         self._tasks = [asyncio.create_task(repeat_duty(duty)) for duty in duties]
@@ -80,6 +83,7 @@ class Leader:
         for leader in self._study_leaders.values():
             leader.stop()
         self.site_service.stop()
+        self.explanation_writer.stop()
         for task in (*self._tasks, *self._runs.values()):
             task.cancel()
 

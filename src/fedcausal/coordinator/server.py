@@ -116,7 +116,6 @@ async def serve_replica(
                 repeat_duty(node.services.keep_spare_worker),
                 repeat_duty(node.services.follow_searches, node.has_remote_leader),
                 repeat_duty(follow_derivations, node.services, node.has_remote_leader),
-                repeat_duty(node.services.preload_official_graphs),
             )
         ]
         try:

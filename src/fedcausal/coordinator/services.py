@@ -2,7 +2,6 @@
 
 import asyncio
 import copy
-import time
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import nullcontext, suppress
 from functools import partial
@@ -11,8 +10,8 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
-from fedcausal.coordinator.consent import conceal_graph, conceal_tests
-from fedcausal.coordinator.duties import log_failure
+from fedcausal.coordinator.consent import conceal_tests
+from fedcausal.coordinator.explanations import ExplanationReader
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import SearchRecord
@@ -36,8 +35,6 @@ _EXPORT_TASK_COUNT = 3
 _GRAPH_TASK_COUNT = 2
 _WARM_UP_INTERVAL = 0.5
 _FOLLOW_INTERVAL = 0.1
-# Seconds after a publication. A cluster that stops after one search never pays for the preload.
-_PRELOAD_DELAY = 30.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
@@ -78,6 +75,7 @@ class Services:
         self.settings_lock = asyncio.Lock()
         # Serializes the submissions of fits, which draw on one allowance.
         self.fit_lock = asyncio.Lock()
+        self._explanations = ExplanationReader()
         self._standby: Standby | None = None
         # The last plan round that this replica has derived as a follower, by the version of its sources.
         self.derivations: dict[str, asyncio.Task[bytes]] = {}
@@ -121,9 +119,10 @@ class Services:
     async def run_export_task(self, task: messages.Task) -> bytes:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
         is_graph_only = presentation == "view" or isinstance(task, messages.ExportGraph)
+        is_whole_graph = presentation in ("report", "stability") or isinstance(task, messages.ExplainGraph)
         async with (
             self._stability_lock if presentation == "stability" else nullcontext(),
-            self._report_slots if presentation in ("report", "stability") else nullcontext(),
+            self._report_slots if is_whole_graph else nullcontext(),
             self._graph_slots if is_graph_only else self._export_slots,
         ):
             return await self.compute_pool.run_task(task, self.handle_read_call)
@@ -156,6 +155,8 @@ class Services:
         return await self._presentations.get_value((graph, local_only), encode_response)
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
+        if stored := await self._explanations.find_explanation(self.store, graph, x, y):
+            return stored
         pair = PairRequest(*sorted((x, y)))
         task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster, graph.fit_digests, pair)
         return await self._presentations.get_value(key, lambda: self.run_read_task(task))
@@ -219,23 +220,6 @@ class Services:
             return None
         self._standby = None
         return standby
-
-    async def preload_official_graphs(self) -> None:
-        """Index each new official graph's tests and explain its edges, ahead of the first read."""
-        loaded_digest = None
-        while True:
-            await asyncio.sleep(_WARM_UP_INTERVAL)
-            search = next(self.store.state.iterate_official_searches(), None)
-            if search is None or abs(time.time() - (search.status.finished_at or 0)) < _PRELOAD_DELAY:
-                continue
-            graph = self.build_graph_reference(search, possibly_not_latest=False)
-            if graph.digest != loaded_digest:
-                loaded_digest = graph.digest
-                # A read repeats whatever fails here, and reports the error.
-                with log_failure("preload_official_graphs"):
-                    graph = await conceal_graph(self.store, graph)
-                    for x, y in msgspec.json.decode(await self.run_read_task(messages.ListEdges(graph))):
-                        await self.explain_pair(graph, x, y)
 
     def get_roster_view(self, roster_version: str, segment_count: int | None = None) -> messages.RosterView:
         roster = self.store.state.get_roster(roster_version)

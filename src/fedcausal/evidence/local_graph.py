@@ -7,7 +7,12 @@ from typing import TYPE_CHECKING
 from fedcausal.effects.fit_records import Fit
 from fedcausal.evidence.bundle.archive import BundleReader
 from fedcausal.evidence.concealment import Concealment
-from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
+from fedcausal.evidence.explanation.published import (
+    PublishedExplanations,
+    create_explainer,
+    read_bundled_explanations,
+)
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
@@ -61,6 +66,28 @@ class LocalGraph:
             return load_inspector(bundle)
 
     @cached_property
+    def explanations(self) -> PublishedExplanations | None:
+        if self.bundle_path is None:
+            return None
+        with BundleReader(self.bundle_path) as bundle:
+            return read_bundled_explanations(bundle)
+
+    @cached_property
     def explainer(self) -> PairExplainer:
-        inspector = self.inspector if self.roster and is_recomputable(self.roster) else None
-        return PairExplainer(self.document, inspector, self.withheld_sites, self.roster, self.fits)
+        if self.roster and is_recomputable(self.roster):
+            return PairExplainer(self.document, self.inspector, self.withheld_sites, self.roster, self.fits)
+        return create_explainer(
+            self.document, None, self.withheld_sites, self.roster, self.fits, self.explanations
+        )
+
+    def explain_pair(self, x: str, y: str) -> Explanation:
+        """A published explanation needs neither the answers nor the kernels."""
+        questions = (fit.plan.estimand.question for fit in self.fits)
+        if (
+            self.roster
+            and is_recomputable(self.roster)
+            and self.explanations
+            and (pair := self.explanations.find_current_pair(x, y, questions))
+        ):
+            return pair.read_explanation()
+        return self.explainer.explain_pair(x, y)

@@ -34,7 +34,9 @@ class ForkedMap(Generic[ItemT, ResultT]):
     time, and an error is raised in the caller.
     """
 
-    def __init__(self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT], process_count: int) -> None:
+    def __init__(
+        self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT], process_count: int
+    ) -> None:
         self._function, self._items = function, items
         self._process_count = min(process_count, len(items))
         self._futures: dict[int, Future[ResultT]] = {}
@@ -66,7 +68,9 @@ class ForkedMap(Generic[ItemT, ResultT]):
         while pending and idle_count < _MAX_IDLE_POLL_COUNT:
             done, pending = wait(pending, _POLL_INTERVAL)
             idle_count = 0 if done else idle_count + 1
-        results = {i: item.result() for i, item in self._futures.items() if item.done() and not item.exception()}
+        results = {
+            i: item.result() for i, item in self._futures.items() if item.done() and not item.exception()
+        }
         return [results[i] if i in results else self._function(item) for i, item in enumerate(self._items)]
 
 

@@ -7,24 +7,35 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.effects.fit_records import Fit
+from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.description.results import DescriptionRequest
 from fedcausal.evidence.description.summaries import describe_variables, is_describable
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.publication import compute_explanations
-from fedcausal.evidence.explanation.published import PublishedExplanations, PublishedPair, compress_explanation, create_explainer
-from fedcausal.effects.stored_effects import FittedEffects
-from fedcausal.runtime.forked_processes import ForkedMap
+from fedcausal.evidence.explanation.published import (
+    PublishedExplanations,
+    PublishedPair,
+    compress_explanation,
+    create_explainer,
+)
 from fedcausal.evidence.explanation.stability import EdgeStability
 from fedcausal.evidence.wording import round_upper_bound
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.roster import Roster
+from fedcausal.runtime.forked_processes import ForkedMap
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 from fedcausal.web.dossier import create_dossier
 from fedcausal.web.graph_view import GraphView, build_graph_view
 from fedcausal.web.offline_page import compress_json, render_app_page
-from fedcausal.web.provenance import Provenance, Publication, append_population, build_provenance, create_provenance_sections
+from fedcausal.web.provenance import (
+    Provenance,
+    Publication,
+    append_population,
+    build_provenance,
+    create_provenance_sections,
+)
 from fedcausal.web.variable_table import create_variable_table
 
 # The browser decompresses only the block of the selected pair.
@@ -72,8 +83,12 @@ def render_report(
     """
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     explainer = create_explainer(graph, inspector, withheld_sites, roster, fits, explanations)
-    pairs = (explanations or compute_explanations(graph, roster, inspector, withheld_sites, process_count)).pairs
-    fitted_pairs = {frozenset(item.names[:2]) for item in FittedEffects(fits, roster, withheld_sites).questions}
+    pairs = (
+        explanations or compute_explanations(graph, roster, inspector, withheld_sites, process_count)
+    ).pairs
+    fitted_pairs = {
+        frozenset(item.names[:2]) for item in FittedEffects(fits, roster, withheld_sites).questions
+    }
     pairs = [
         compress_explanation(explainer.explain_pair(pair.x, pair.y), is_complete=True)
         if {pair.x, pair.y} in fitted_pairs
@@ -81,8 +96,12 @@ def render_report(
         for pair in pairs
     ]
     render_block = partial(_render_block, build_provenance(graph, roster, publication))
-    blocks = [pairs[start : start + _DOSSIERS_PER_BLOCK] for start in range(0, len(pairs), _DOSSIERS_PER_BLOCK)]
-    with ForkedMap(render_block, blocks, min(process_count, len(blocks) // _MIN_BLOCKS_PER_PROCESS)) as rendering:
+    blocks = [
+        pairs[start : start + _DOSSIERS_PER_BLOCK] for start in range(0, len(pairs), _DOSSIERS_PER_BLOCK)
+    ]
+    with ForkedMap(
+        render_block, blocks, min(process_count, len(blocks) // _MIN_BLOCKS_PER_PROCESS)
+    ) as rendering:
         view = build_graph_view(graph, roster, publication)
         data = _ReportData(
             view=view,

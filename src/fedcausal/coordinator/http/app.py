@@ -16,6 +16,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import (
     admin_routes,
     audit_routes,
+    explanation_routes,
     fit_routes,
     graph_routes,
     population_routes,
@@ -63,6 +64,7 @@ def create_app(node: Node) -> Starlette:
         study_routes.router,
         admin_routes.router,
         audit_routes.router,
+        explanation_routes.router,
         session_routes.router,
         rollback_routes.router,
         webhook_routes.router,

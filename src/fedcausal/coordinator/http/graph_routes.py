@@ -14,6 +14,7 @@ from starlette.responses import Response, StreamingResponse
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
@@ -101,7 +102,7 @@ async def get_stability(context: Context) -> bytes:
 
 @router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
 async def get_report(context: Context) -> Response:
-    task = messages.PresentGraph(await resolve_graph(context), "report")
+    task = messages.PresentGraph(await resolve_explained_graph(context, resolve_graph), "report")
     content = await context.node.services.present_graph(task)
     return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
 
@@ -140,8 +141,9 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
 
 @router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
 async def get_evidence_bundle(context: Context) -> Response:
+    graph = await resolve_explained_graph(context, resolve_graph)
     await context.node.require_current_bundle_key()
-    async with write_temporary_bundle(context, await resolve_graph(context)) as output:
+    async with write_temporary_bundle(context, graph) as output:
         # The file is unlinked now and freed when the response ends, however it ends.
         file = os.fdopen(os.dup(output.fileno()), "rb")
     headers = _build_download_headers("evidence.zip") | {

@@ -11,6 +11,7 @@ import msgspec
 from fedcausal.api.audit import AuditEntry
 from fedcausal.coordinator.state.commands import (
     administration,
+    explanations,
     fits,
     plans,
     populations,
@@ -50,6 +51,7 @@ _COMMAND_TYPES = [
     value
     for module in (
         administration,
+        explanations,
         fits,
         plans,
         populations,

@@ -16,7 +16,7 @@ from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.log_position import LogPosition, SearchEvent
 from fedcausal.protocol.population import Population
 from fedcausal.protocol.roles import Role
-from fedcausal.protocol.roster import WaitingRecords
+from fedcausal.protocol.roster import TEST_CODE_VERSION, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.protocol.study_names import DEFAULT_STUDY
 
@@ -195,6 +195,15 @@ class RosterState(msgspec.Struct):
         return tuple(sorted({*self.cohort_ranges, *self.plan_inputs.cohort_ranges}))
 
 
+class StoredExplanations(msgspec.Struct, frozen=True):
+    """Names the segment with a graph's `PublishedExplanations`."""
+
+    digest: str
+    # The sites that they conceal.
+    withheld_sites: tuple[str, ...]
+    test_code_version: int
+
+
 class Publication(msgspec.Struct, frozen=True):
     graph_digest: str
     # The graph rests on this prefix of its roster's test segments.
@@ -203,6 +212,18 @@ class Publication(msgspec.Struct, frozen=True):
     baseline_sites: tuple[str, ...] = ()
     # `State.verifier` at the publication.
     verifier: dict[str, str] = {}
+    # Since format 9. See `RecordExplanations`.
+    explanations: tuple[StoredExplanations, ...] = ()
+
+    def find_explanations(self, withheld_sites: tuple[str, ...]) -> StoredExplanations | None:
+        """Those of an earlier release cannot be replaced, so they may conceal further sites."""
+        matches = (
+            item
+            for item in self.explanations
+            if item.withheld_sites == withheld_sites
+            or (item.test_code_version != TEST_CODE_VERSION and {*withheld_sites} <= {*item.withheld_sites})
+        )
+        return min(matches, key=lambda item: len(item.withheld_sites), default=None)
 
 
 class PreviousGraph(msgspec.Struct, frozen=True):
@@ -531,6 +552,7 @@ class State(msgspec.Struct):
         for search in self.searches.values():
             if search.publication:
                 digests.update((search.publication.graph_digest, *search.publication.verifier.values()))
+                digests.update(item.digest for item in search.publication.explanations)
             if search.previous:
                 digests.update((search.previous.graph_digest, search.previous.roster_digest))
             digests.update(offer.digest for offer in search.baseline.values() if offer)

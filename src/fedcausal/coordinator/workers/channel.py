@@ -1,5 +1,6 @@
 """A worker's connection to its replica, and the segments and answers that it reads through it."""
 
+import os
 import socket
 import threading
 import time
@@ -34,7 +35,7 @@ class Channel:
     """The replica receives calls in the order in which they were made or posted."""
 
     def __init__(self, connection: socket.socket) -> None:
-        self._socket = connection
+        self._socket, self._process_id = connection, os.getpid()
         self._reader = connection.makefile("rb")
         self._lock = threading.Lock()
         self._sender = ThreadPoolExecutor(1, "channel")
@@ -99,6 +100,8 @@ class Channel:
             raise self._posting_error
 
     def _exchange_call(self, call: Call, attachment: bytes) -> list[str]:
+        if os.getpid() != self._process_id:
+            raise RuntimeError("a forked process must not use the connection of its worker")
         with self._lock:
             self.send_message(call, attachment)
             reply: Reply = self.receive_message()

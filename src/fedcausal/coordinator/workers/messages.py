@@ -70,6 +70,8 @@ class GraphReference(msgspec.Struct, frozen=True):
     fit_digests: tuple[str, ...] = ()
     # As in the manifest.
     verifier: tuple[tuple[str, str], ...] = ()
+    # Of its `PublishedExplanations`. Set for a report, a bundle, and any graph of an earlier release.
+    explanations_digest: str = ""
 
 
 class DeriveRound(Message, frozen=True):
@@ -140,7 +142,9 @@ class AdvanceFit(Message, frozen=True):
     answered_indices: tuple[int, ...]
 
 
-class ListEdges(Message, frozen=True):
+class ExplainGraph(Message, frozen=True):
+    """The result is the encoded `PublishedExplanations`."""
+
     graph: GraphReference
 
 
@@ -182,7 +186,7 @@ Task = (
     | EstimateEffects
     | PlanFits
     | AdvanceFit
-    | ListEdges
+    | ExplainGraph
     | PresentGraph
     | ExportGraph
     | CompareGraphs

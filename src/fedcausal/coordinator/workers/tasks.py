@@ -26,6 +26,13 @@ from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.description.summaries import describe_variables
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.explanation.graph_diff import compare_graphs
+from fedcausal.evidence.explanation.publication import compute_explanations
+from fedcausal.evidence.explanation.published import (
+    PublishedExplanations,
+    create_explainer,
+    decode_explanations,
+    encode_explanations,
+)
 from fedcausal.evidence.explanation.stability import assess_edges
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.export.formats import export_graph
@@ -109,9 +116,8 @@ class TaskRunner:
                 return msgspec.json.encode(self._plan_fits(task))
             case messages.AdvanceFit():
                 return encode_fit(self._advance_fit(task))
-            case messages.ListEdges(graph):
-                edges = self._read_graph(graph.digest).edges
-                return msgspec.json.encode([(edge.source, edge.target) for edge in edges])
+            case messages.ExplainGraph(graph):
+                return encode_explanations(self._explain_graph(graph))
             case messages.PresentGraph():
                 return self._present_graph(task)
             case messages.ExportGraph(graph, options):
@@ -187,6 +193,14 @@ class TaskRunner:
     def _read_fits(self, digests: Sequence[str]) -> list[Fit]:
         return list(map(decode_fit, self._channel.read_segments(digests)))
 
+    def _explain_graph(self, reference: messages.GraphReference) -> PublishedExplanations:
+        graph, inspector = self._read_graph(reference.digest), self._get_graph_inspector(reference)
+        withheld_sites = reference.roster.withheld_sites
+        return compute_explanations(graph, inspector.roster, inspector, withheld_sites, self._thread_count)
+
+    def _read_explanations(self, digest: str) -> PublishedExplanations | None:
+        return decode_explanations(self._channel.read_segment(digest)) if digest else None
+
     def _present_graph(self, task: messages.PresentGraph) -> bytes:
         reference, graph = task.graph, self._conceal_graph(task.graph)
         publication = Publication(reference.search_id, reference.published_at, reference.possibly_not_latest)
@@ -205,6 +219,8 @@ class TaskRunner:
             publication,
             reference.roster.withheld_sites,
             self._read_fits(reference.fit_digests),
+            self._read_explanations(reference.explanations_digest),
+            self._thread_count,
         ).encode()
 
     def _write_bundle(self, task: messages.WriteBundle) -> None:
@@ -236,6 +252,9 @@ class TaskRunner:
             plan_contents=self._channel.read_segments(plan_digests),
             fits=fits,
             verifier=dict(task.graph.verifier),
+            explanations=self._channel.read_segment(digest)
+            if (digest := task.graph.explanations_digest)
+            else b"",
         )
         with open(task.output_path, "wb") as file:
             write_bundle(file, content)
@@ -281,15 +300,24 @@ class TaskRunner:
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:
         return self._get_explainer(
-            graph.digest, self._get_graph_inspector(graph), graph.roster, graph.fit_digests
+            graph.digest,
+            self._get_graph_inspector(graph),
+            graph.roster,
+            graph.fit_digests,
+            graph.explanations_digest,
         )
 
     def _create_explainer(
-        self, graph_digest: str, inspector: Inspector, view: messages.RosterView, fit_digests: tuple[str, ...]
+        self,
+        graph_digest: str,
+        inspector: Inspector,
+        view: messages.RosterView,
+        fit_digests: tuple[str, ...],
+        explanations_digest: str,
     ) -> PairExplainer:
-        return PairExplainer(
-            self._read_graph(graph_digest), inspector, view.withheld_sites, fits=self._read_fits(fit_digests)
-        )
+        graph, fits = self._read_graph(graph_digest), self._read_fits(fit_digests)
+        explanations = self._read_explanations(explanations_digest)
+        return create_explainer(graph, inspector, view.withheld_sites, inspector.roster, fits, explanations)
 
 
 def _check_release(roster: Roster) -> None:

@@ -23,9 +23,9 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 
-# Version 3 is signed by the cluster, and version 4 has the query plan and the fits.
+# Version 3 is signed by the cluster, version 4 has the query plan and the fits, and 5 the explanations.
 # A graph of an earlier test code version keeps the format of its release.
-BUNDLE_FORMAT_VERSION = 4
+BUNDLE_FORMAT_VERSION = 5
 FIRST_SIGNED_TEST_CODE_VERSION = 4
 
 MANIFEST_NAME = "manifest.json"
@@ -34,6 +34,7 @@ GRAPH_NAME = "graph.json"
 ROSTER_NAME = "roster.json"
 SETTINGS_NAME = "settings.json"
 KEYS_NAME = "keys.json"
+EXPLANATIONS_NAME = "explanations.msgpack"
 ANSWER_PREFIX = "answers/"
 FIT_PREFIX = "fits/"
 PLAN_PREFIX = "plans/"
@@ -101,12 +102,16 @@ class BundleContent:
     # The finished fits that apply to the roster and have no withheld site. `answers` has theirs too.
     fits: Sequence[Fit] = ()
     verifier: dict[str, str] = field(default_factory=dict)
+    # The encoded `PublishedExplanations`, which conceal `withheld_sites`. Empty for none.
+    explanations: bytes = b""
 
     @property
     def format_version(self) -> int:
         """The release that recomputes test code version 1 reads only format 1, which conceals nothing."""
-        if self.roster.plan:
+        if self.explanations:
             return BUNDLE_FORMAT_VERSION
+        if self.roster.plan:
+            return 4
         if self.signing:
             return 3
         return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else 2
@@ -159,6 +164,8 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
         yield f"{FIT_PREFIX}{index:06d}.json", encode_fit(fit)
     for index, segment in enumerate(content.test_segments):
         yield f"{TEST_PREFIX}{index:06d}.msgpack", _remove_covered_tests(segment, concealment)
+    if content.explanations:
+        yield EXPLANATIONS_NAME, content.explanations
 
 
 def _remove_covered_tests(segment: bytes | memoryview, concealment: Concealment) -> bytes | memoryview:
@@ -183,7 +190,9 @@ def _write_member(archive: zipfile.ZipFile, name: str, member: bytes | memoryvie
     # ZipInfo's default timestamp is constant. Deflate halves tests, but saves only a fifth of answers.
     entry = zipfile.ZipInfo(name)
     entry.external_attr = 0o644 << 16
-    method = zipfile.ZIP_STORED if name.startswith(ANSWER_PREFIX) else zipfile.ZIP_DEFLATED
+    method = (
+        zipfile.ZIP_STORED if name.startswith((ANSWER_PREFIX, EXPLANATIONS_NAME)) else zipfile.ZIP_DEFLATED
+    )
     archive.writestr(entry, member, method, compresslevel=1)
 
 
@@ -197,7 +206,7 @@ class BundleReader:
         except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
             raise InputError(f"cannot read evidence bundle {path}: {error}") from error
         version = self.read_json(MANIFEST_NAME, dict[str, object]).get("format_version")
-        if version not in (1, 2, 3):
+        if version not in (1, 2, 3, 4):
             check_format_version(f"evidence bundle {path}", version, BUNDLE_FORMAT_VERSION)  # type: ignore[arg-type]
         self.manifest = self.read_json(MANIFEST_NAME, Manifest)
 

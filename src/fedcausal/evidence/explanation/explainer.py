@@ -117,7 +117,7 @@ class PairExplainer:
         return EffectEstimator(self._roster, self._inspector.source, self._withheld_sites, self._fits)
 
     def load_inputs(self) -> None:
-        """Load what all explanations share, so that forked processes neither repeat it nor call the source."""
+        """Load what all explanations share, so that no forked process repeats it or calls the source."""
         _ = self._adjustment_finder
         if self._inspector and self._estimator and self._estimator.consortium.cohorts:
             _ = self._inspector.load_engine().summary, self._inspector.has_families

@@ -17,6 +17,7 @@ from fedcausal.effects.fit_records import Fit
 from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
 from fedcausal.effects.sensitivity import calibrate_effect
 from fedcausal.effects.stored_effects import FittedEffects
+from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME, BundleReader
 from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer, check_variables
 from fedcausal.evidence.releases import describe_release, is_recomputable
 from fedcausal.graph.phrases import join_some_names
@@ -88,6 +89,11 @@ def decode_explanations(content: bytes) -> PublishedExplanations:
         raise InputError(f"the published explanations are malformed: {error}") from error
     check_format_version("published explanations", explanations.format_version, EXPLANATIONS_FORMAT_VERSION)
     return explanations
+
+
+def read_bundled_explanations(bundle: BundleReader) -> PublishedExplanations | None:
+    is_listed = EXPLANATIONS_NAME in bundle.manifest.digests
+    return decode_explanations(bundle.read_member(EXPLANATIONS_NAME)) if is_listed else None
 
 
 class PublishedExplainer(PairExplainer):
@@ -167,7 +173,8 @@ def create_explainer(
 
 def _answers_question(effect: Effect, question: EffectQuestion) -> bool:
     return (
-        (effect.exposure, effect.outcome, effect.given) == (question.exposure, question.outcome, question.given)
+        (effect.exposure, effect.outcome, effect.given)
+        == (question.exposure, question.outcome, question.given)
         and question.measure in ("", effect.measure)
         and not question.by
     )

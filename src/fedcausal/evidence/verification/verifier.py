@@ -47,6 +47,7 @@ from fedcausal.protocol.test_keys import list_keys
 
 _MEMBER_NAME = re.compile(
     r"(graph|roster|settings|keys)\.json|(answers|plans|tests)/[0-9]+\.msgpack|fits/[0-9]+\.json"
+    r"|explanations\.msgpack"
 )
 
 

@@ -1,0 +1,143 @@
+"""The leader computes each graph's explanations once and stores them in the log. Every replica reads them."""
+
+import asyncio
+import logging
+import time
+from typing import TYPE_CHECKING
+
+from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.duties import log_failure
+from fedcausal.coordinator.state.commands.explanations import RecordExplanations
+from fedcausal.coordinator.state.records import StoredExplanations
+from fedcausal.coordinator.state.store import Store, Writer
+from fedcausal.coordinator.storage.cache import AsyncCache
+from fedcausal.coordinator.workers import messages
+from fedcausal.evidence.explanation.published import PublishedExplanations, decode_explanations
+from fedcausal.evidence.releases import is_recomputable
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.errors import FedcausalError, UnavailableError
+from fedcausal.protocol.roster import TEST_CODE_VERSION
+from fedcausal.replication.interface import SegmentUnavailableError
+
+if TYPE_CHECKING:
+    from fedcausal.coordinator.services import Services
+
+logger = logging.getLogger(__name__)
+
+# Seconds after a publication, unless a download asks earlier. A search that follows at once keeps the worker.
+_BACKGROUND_DELAY = 10.0
+_CACHE_BYTES = 64 << 20
+
+
+def find_explanations_digest(store: Store, graph: messages.GraphReference) -> str:
+    """Return the segment that conceals the graph's withheld sites, or an empty string."""
+    search = store.state.searches.get(graph.search_id)
+    if search is None or search.publication is None or search.publication.graph_digest != graph.digest:
+        return ""
+    entry = search.publication.find_explanations(graph.roster.withheld_sites)
+    return entry.digest if entry else ""
+
+
+async def find_readable_digest(store: Store, graph: messages.GraphReference) -> str:
+    """Like `find_explanations_digest`, but a segment that no replica can provide counts as absent."""
+    try:
+        if digest := find_explanations_digest(store, graph):
+            await store.log.get_segment_path(digest)
+    except SegmentUnavailableError:
+        return ""
+    return digest
+
+
+class ExplanationReader:
+    def __init__(self) -> None:
+        self._segments: AsyncCache[str, PublishedExplanations] = AsyncCache(
+            _CACHE_BYTES, get_size=lambda item: sum(len(pair.content) + 256 for pair in item.pairs)
+        )
+
+    async def find_explanation(self, store: Store, graph: messages.GraphReference, x: str, y: str) -> bytes | None:
+        """Return the JSON of the pair's `Explanation`, or None if a worker must build it."""
+        # A graph of an earlier release has a digest, and its explanations need a notice.
+        if graph.explanations_digest or not (digest := find_explanations_digest(store, graph)):
+            return None
+
+        async def load_segment() -> PublishedExplanations:
+            return decode_explanations(await store.log.read_segment(digest, local_only=True))
+
+        try:
+            explanations = await self._segments.get_value(digest, load_segment)
+        except SegmentUnavailableError:
+            return None
+        fits = store.state.fits.values() if graph.fit_digests else ()
+        questions = (fit.status.question for fit in fits if fit.digest in graph.fit_digests)
+        pair = explanations.find_current_pair(x, y, questions)
+        return pair.read_json() if pair else None
+
+
+class ExplanationWriter:
+    """For one term of leadership."""
+
+    def __init__(self, services: "Services", writer: Writer) -> None:
+        self._services, self._writer, self._store = services, writer, writer.store
+        # By search id.
+        self._tasks: dict[str, asyncio.Task[bool]] = {}
+        # The digests of the graphs that the background duty has finished with.
+        self._visited_digests: set[str] = set()
+
+    def stop(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+
+    async def wait_for_explanations(self, search_id: str, timeout: float | None = None) -> bool:
+        """Store them for the current consent, if that is not done. Return False if they cannot be computed.
+
+        The computation goes on after `timeout` seconds.
+        """
+        if search_id not in self._tasks:
+            self._tasks[search_id] = task = asyncio.create_task(self._store_explanations(search_id))
+            task.add_done_callback(lambda _: self._forget_task(search_id))
+        task = self._tasks[search_id]
+        await asyncio.wait([task], timeout=timeout)
+        if task.cancelled():
+            raise UnavailableError("the leader changed while it computed the graph's explanations")
+        return not task.done() or task.result()
+
+    async def explain_published_graphs(self) -> None:
+        """Store them for graphs that nobody downloads too, because a later release cannot."""
+        for search_id, search in reversed(list(self._store.state.searches.items())):
+            publication, age = search.publication, time.time() - (search.status.finished_at or 0)
+            if (
+                publication
+                and not publication.explanations
+                and publication.graph_digest not in self._visited_digests
+                and abs(age) > _BACKGROUND_DELAY
+                and self._store.state.is_upgraded
+            ):
+                with log_failure("explain_published_graphs", search_id=search_id):
+                    if not await self.wait_for_explanations(search_id):
+                        self._visited_digests.add(publication.graph_digest)
+                return
+
+    def _forget_task(self, search_id: str) -> None:
+        if not (task := self._tasks.pop(search_id)).cancelled():
+            # Nobody may be waiting any more.
+            task.exception()
+
+    async def _store_explanations(self, search_id: str) -> bool:
+        search = self._store.state.get_search(search_id)
+        graph = self._services.build_graph_reference(search, possibly_not_latest=False)
+        if not is_recomputable(await self._store.read_roster(graph.roster_version)):
+            return False
+        graph = await conceal_graph(self._store, graph)
+        if await find_readable_digest(self._store, graph):
+            return True
+        try:
+            content = await self._services.run_export_task(messages.ExplainGraph(graph))
+        except FedcausalError as error:
+            if isinstance(error, UnavailableError) and type(error) is not messages.WorkerCrashedError:
+                raise
+            # The bundle's other evidence must stay available.
+            logger.warning("cannot explain the graph", extra={"search_id": search_id, "error": str(error)})
+            return False
+        entry = StoredExplanations(compute_digest(content), graph.roster.withheld_sites, TEST_CODE_VERSION)
+        await self._writer.commit(RecordExplanations(search_id, graph.digest, entry), content, entry.digest)
+        return True

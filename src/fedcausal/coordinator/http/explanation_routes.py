@@ -1,0 +1,68 @@
+"""Makes a download wait until the leader has stored the graph's explanations."""
+
+from collections.abc import Awaitable, Callable
+
+import httpx
+from msgspec.structs import replace
+
+from fedcausal.api.explanations import REQUEST_EXPLANATIONS, ExplanationsRequest, ExplanationsStatus
+from fedcausal.coordinator.explanations import find_readable_digest
+from fedcausal.coordinator.http.authentication import UnauthenticatedError
+from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.workers.messages import GraphReference
+from fedcausal.evidence.releases import is_recomputable
+from fedcausal.protocol.errors import UnavailableError
+
+router = Router()
+
+# The leader responds after this many seconds at the latest, and the follower asks again.
+_POLL_TIMEOUT = 2.0
+_RESPONSE_TIMEOUT = 6.0
+
+
+@router.serve(REQUEST_EXPLANATIONS, Consistency.LOCAL, is_routine=True)
+async def request_explanations(context: Context, request: ExplanationsRequest) -> ExplanationsStatus:
+    if not context.node.replica_proofs.is_from_member(context.headers):
+        raise UnauthenticatedError("the request is not signed by a member of the cluster")
+    # It raises NotFoundError for an unknown study.
+    context.node.store.cluster_state.select_study(request.study_name)
+    writer = context.node.select_study(request.study_name).get_leader().explanation_writer
+    return ExplanationsStatus(await writer.wait_for_explanations(request.search_id, _POLL_TIMEOUT))
+
+
+async def resolve_explained_graph(
+    context: Context, resolve_graph: Callable[[Context], Awaitable[GraphReference]]
+) -> GraphReference:
+    """Return the graph with its `explanations_digest`. It is empty if the leader cannot compute them."""
+    node, graph = context.node, await resolve_graph(context)
+    if not context.has_quorum:
+        return graph
+    # The wait must not switch to another graph if 'latest' changes.
+    context.path["search_id"] = graph.search_id
+    is_available = is_recomputable(await node.store.read_roster(graph.roster_version))
+    while not (digest := await find_readable_digest(node.store, graph)) and is_available:
+        is_available = await _ask_leader(node, graph.search_id)
+        await context.confirm_quorum()
+        # A steward may have withheld the evidence meanwhile.
+        graph = await resolve_graph(context)
+    return replace(graph, explanations_digest=digest)
+
+
+async def _ask_leader(node: Node, search_id: str) -> bool:
+    leader_id, url = node.store.log.get_leadership().leader_id, node.get_leader_url()
+    if not leader_id or not url:
+        await node.wait_for_takeover()
+        return await node.get_leader().explanation_writer.wait_for_explanations(search_id, _POLL_TIMEOUT)
+    try:
+        response = await node.peer_client.get(
+            url + REQUEST_EXPLANATIONS.path,
+            params={"study_name": node.store.study_name, "search_id": search_id},
+            headers=node.replica_proofs.build_headers(leader_id),
+            timeout=_RESPONSE_TIMEOUT,
+        )
+        return REQUEST_EXPLANATIONS.decode_response(response.raise_for_status()).is_available
+    except httpx.HTTPError as error:
+        raise UnavailableError(
+            f"the leader did not store the graph's explanations: {type(error).__name__}"
+        ) from error
