@@ -54,7 +54,9 @@ class ExplanationReader:
             _CACHE_BYTES, get_size=lambda item: sum(len(pair.content) + 256 for pair in item.pairs)
         )
 
-    async def find_explanation(self, store: Store, graph: messages.GraphReference, x: str, y: str) -> bytes | None:
+    async def find_explanation(
+        self, store: Store, graph: messages.GraphReference, x: str, y: str
+    ) -> bytes | None:
         """Return the JSON of the pair's `Explanation`, or None if a worker must build it."""
         # A graph of an earlier release has a digest, and its explanations need a notice.
         if graph.explanations_digest or not (digest := find_explanations_digest(store, graph)):

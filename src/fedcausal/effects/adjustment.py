@@ -56,6 +56,10 @@ class AdjustmentFinder:
         tiers = list(roster.dictionary.group_tiers().values()) if roster else []
         self._graph = PossibleGraph(graph, roster.dictionary.names if roster else (), subgroups, tiers)
         self._selectors = {item.name: item.selector for item in subgroups}
+        # The variables that have a selector.
+        self._selected_nodes = sum(
+            1 << self._graph.indices[n] for n in self._selectors.keys() & self._graph.indices.keys()
+        )
         self._inputs = {item.name: item.inputs for item in roster.dictionary.derivations} if roster else {}
         self._assumptions = _ASSUMPTIONS + ("" if self._graph.allows_confounding else _PC_ASSUMPTION)
         indices, sites = self._graph.indices, roster.sites if roster else ()
@@ -63,6 +67,8 @@ class AdjustmentFinder:
             s.name: sum(1 << indices[n] for n in s.variable_names if n in indices) for s in sites
         }
         self._record_counts = {site.name: site.noisy_record_count for site in sites}
+        # A second call for a pair, with preferred sets, often needs the same minimal set.
+        self._minimal_sets: dict[tuple[int, int], int] = {}
         self._document, self._dictionary = graph, roster.dictionary if roster else None
 
     def find_adjustment(
@@ -118,7 +124,10 @@ class AdjustmentFinder:
             and self._is_valid_set(problem, given, pair)
             and self._list_sites(given | pair)
         )
-        given = next(preferred, self._reduce_set(problem, valid_set, pair))
+        if (given := next(preferred, None)) is None:
+            if (x, y) not in self._minimal_sets:
+                self._minimal_sets[x, y] = self._reduce_set(problem, valid_set, pair)
+            given = self._minimal_sets[x, y]
         sentence = f"{subject} is identified " + (
             f"by adjusting for {join_some_names(self._list_names(given))}."
             if given
@@ -264,7 +273,11 @@ class AdjustmentFinder:
         )
 
     def _find_selectors(self, nodes: int) -> int:
-        names = {item for name in self._list_names(nodes) for item in self._list_selector_names(name)}
+        names = {
+            item
+            for name in self._list_names(nodes & self._selected_nodes)
+            for item in self._list_selector_names(name)
+        }
         graph = self._graph
         return sum(1 << graph.indices[name] for name in (names - graph.hidden_names) & graph.indices.keys())
 
@@ -299,8 +312,10 @@ class AdjustmentFinder:
     def _reduce_set(self, problem: AdjustmentProblem, given: int, pair: int) -> int:
         """Drop each variable that the set does not need, starting with those that fewest records have."""
 
+        sites = [(self._site_variables[site], self._record_counts[site]) for site in self._list_sites(pair)]
+
         def count_records(node: int) -> int:
-            return sum(self._record_counts[site] for site in self._list_sites(pair | 1 << node))
+            return sum([record_count for held, record_count in sites if held >> node & 1])
 
         for node in sorted(iterate_members(given), key=count_records):
             if self._is_valid_set(problem, given & ~(1 << node), pair):

@@ -11,6 +11,9 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import cache, reduce
 from operator import or_
 
+import numpy as np
+from numpy.typing import NDArray
+
 from fedcausal.graph.pairs import list_pairs
 from fedcausal.protocol.dictionary import Subgroup
 from fedcausal.protocol.graph_document import GraphDocument
@@ -24,14 +27,16 @@ def iterate_members(bitset: int) -> Iterator[int]:
         bitset ^= lowest
 
 
-def _find_reachable(starts: int, get_successors: Callable[[int], int]) -> int:
+def _find_reachable(starts: int, get_successors: Callable[[int], int], allowed: int = -1) -> int:
     reached = pending = starts
     while pending:
         successors = 0
-        for node in iterate_members(pending):
+        while pending:
+            node = pending.bit_length() - 1
             successors |= get_successors(node)
-        pending = successors & ~reached
-        reached |= successors
+            pending ^= 1 << node
+        pending = successors & allowed & ~reached
+        reached |= pending
     return reached
 
 
@@ -56,7 +61,12 @@ class PossibleGraph:
         unobserved_counts = Counter(name for pair in graph.never_observed for name in pair)
         self.hidden_names = {name for name, count in unobserved_counts.items() if count == len(indices) - 1}
         self._edges = {frozenset((indices[e.source], indices[e.target])): e for e in graph.edges}
-        self._separations = {frozenset((indices[s.x], indices[s.y])): s for s in graph.separated}
+        # By the indices of both variables: the position in `graph.separated` and the bound, or else -1.
+        self._separations, self._separation_positions = graph.separated, np.full((len(indices),) * 2, -1)
+        firsts, seconds = [indices[s.x] for s in graph.separated], [indices[s.y] for s in graph.separated]
+        for rows, columns in ((firsts, seconds), (seconds, firsts)):
+            self._separation_positions[rows, columns] = np.arange(len(rows))
+        self._bounds = np.array([*(s.effect_upper for s in graph.separated), -1])[self._separation_positions]
         for pair in list_pairs(graph):
             if pair.source in self.hidden_names or pair.target in self.hidden_names:
                 continue
@@ -66,6 +76,12 @@ class PossibleGraph:
                 self.certain_neighbors[node] |= (pair.status == "adjacent") << other
                 self.arrows[node] |= (mark == "arrow") << other
                 self.tails[node] |= (mark == "tail") << other
+        # The ends of the edges with two tails.
+        self.undirected_nodes = sum(
+            1 << node
+            for node in range(len(indices))
+            if self.tails[node] & self._select_neighbors(node, self.tails, False)
+        )
         # For each variable: those of earlier tiers.
         self._earlier = [0] * len(indices)
         self._tiered = 0
@@ -78,8 +94,7 @@ class PossibleGraph:
                 self.arrows[node] |= 1 << indices[item.selector] & self.neighbors[node] & ~self.tails[node]
         # For (a, b): each c such that b separates a from c, so that b is not a collider between them.
         self.noncolliders: dict[tuple[int, int], int] = defaultdict(int)
-        for separation in graph.separated:
-            a, c = indices[separation.x], indices[separation.y]
+        for separation, a, c in zip(graph.separated, firsts, seconds, strict=True):
             if common := self.neighbors[a] & self.neighbors[c]:
                 for b in (indices[name] for name in separation.given if common >> indices[name] & 1):
                     self.noncolliders[a, b] |= 1 << c
@@ -94,6 +109,9 @@ class PossibleGraph:
         self._possible_parents = [
             self._select_neighbors(node, self._possible_children, False) for node in range(len(indices))
         ]
+        self._find_own_ancestors = cache(
+            lambda node: _find_reachable(1 << node, self._possible_parents.__getitem__)
+        )
 
     def _apply_knowledge(self, knowledge: Knowledge, dictionary_names: Sequence[str]) -> None:
         """The graph has no marks for a never-observed pair, and none that say where a whole path can end."""
@@ -118,10 +136,16 @@ class PossibleGraph:
             self.arrows[node] |= others & self.neighbors[node] & ~self.tails[node]
 
     def find_possible_descendants(self, nodes: int, allowed: int = -1) -> int:
-        return _find_reachable(nodes, lambda node: self._possible_children[node] & allowed)
+        return _find_reachable(nodes, self._possible_children.__getitem__, allowed)
 
     def find_possible_ancestors(self, nodes: int, allowed: int = -1) -> int:
-        return _find_reachable(nodes, lambda node: self._possible_parents[node] & allowed)
+        if allowed != -1:
+            return _find_reachable(nodes, self._possible_parents.__getitem__, allowed)
+        # The ancestors of an ancestor add nothing, so most of `nodes` need no lookup.
+        reached = 0
+        while pending := nodes & ~reached:
+            reached |= self._find_own_ancestors(pending.bit_length() - 1)
+        return reached
 
     def find_nondescendants(self, node: int) -> int:
         """Return the variables that the tiers or an arrowhead at `node` rule out, and their ancestors."""
@@ -159,15 +183,24 @@ class PossibleGraph:
 
     def find_largest_bound(self, firsts: int, seconds: int) -> float | None:
         """Return the largest effect that a separation of one of `firsts` from one of `seconds` allows."""
-        pairs = (frozenset((a, b)) for a in iterate_members(firsts) for b in iterate_members(seconds))
-        return max((self._separations[p].effect_upper for p in pairs if p in self._separations), default=None)
+        bound = float(
+            self._bounds[self._convert_to_mask(firsts)][:, self._convert_to_mask(seconds)].max(initial=-1)
+        )
+        return bound if bound >= 0 else None
+
+    def _convert_to_mask(self, nodes: int) -> NDArray[np.bool_]:
+        packed = np.frombuffer(nodes.to_bytes(len(self.names) // 8 + 1, "little"), np.uint8)
+        return np.unpackbits(packed, count=len(self.names), bitorder="little").view(np.bool_)
 
     def _excludes_confounding(self, witness: int, node: int, x: int, child: int, if_concealed: bool) -> bool:
         """Return whether separating `witness`, which enters `node`, from `child` had the power to.
 
         Confounding of x and `child` makes them dependent given x, by about the product of the two edges.
         """
-        edge, separation = self._edges[frozenset((x, child))], self._separations[frozenset((witness, child))]
+        edge, separation = (
+            self._edges[frozenset((x, child))],
+            self._separations[self._separation_positions[witness, child]],
+        )
         reason = edge.source_reason if edge.source == self.names[x] else edge.target_reason
         if reason is None or (reason.rule == "R1" and self.names[witness] in reason.variables):
             # R1 rests on a decided dependence without x. A graph without reasons states no evidence.
@@ -215,7 +248,8 @@ class AdjustmentProblem:
     def find_undirected_edge(self) -> tuple[int, int] | None:
         """Return an edge with two tails among the ancestors. It shows selection bias."""
         tails = self._graph.tails
-        pairs = ((a, b) for a in iterate_members(self._ancestors) for b in iterate_members(tails[a]))
+        starts = self._ancestors & self._graph.undirected_nodes
+        pairs = ((a, b) for a in iterate_members(starts) for b in iterate_members(tails[a]))
         return next(((a, b) for a, b in pairs if tails[b] >> a & 1), None)
 
     def find_open_path(self, given: int) -> list[int] | None:

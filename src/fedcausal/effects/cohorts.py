@@ -5,8 +5,10 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache, cached_property
 from itertools import combinations
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.effects import wording
 from fedcausal.effects.baseline_hazard import TIME_PROBABILITIES
@@ -26,11 +28,20 @@ from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.queries.family.features import FeatureTable, FeatureTables
 from fedcausal.queries.family.models import Model, ModelTerm
+from fedcausal.queries.features import FeatureMapBuilder
 from fedcausal.queries.marginal.answer import Marginal, decode_marginals, decode_time_marginals
 from fedcausal.queries.subgroups import find_selectors
 
 # Of the commonest level's records.
 MAX_MERGED_SHARE = 0.02
+_POINT_PROBABILITIES = (np.arange(200) + 0.5) / 200
+
+
+class Points(NamedTuple):
+    # Indices into the variable's feature tables.
+    codes: NDArray[np.int64]
+    weights: Array
+    values: Array
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,11 +51,24 @@ class ReleasedCohort:
     dictionary: Dictionary
     marginal_answer: Arrays
 
+    def __post_init__(self) -> None:
+        # Every estimate asks these of each of its cohorts.
+        for name in ("has_merged_levels", "has_unresolved_tail", "bound_suppressed_distance"):
+            object.__setattr__(self, name, cache(getattr(self, name)))
+
     @cached_property
     def all_marginals(self) -> list[Marginal]:
         """For each of the cohort's variables, also those that the count gate suppresses."""
         variables = list(map(self.dictionary.get_variable, self.cohort.variable_names))
         return decode_marginals(variables, self.marginal_answer)
+
+    @cached_property
+    def feature_maps(self) -> FeatureMapBuilder:
+        return FeatureMapBuilder(self.all_marginals, self.marginal_answer)
+
+    @cached_property
+    def variable_indices(self) -> dict[str, int]:
+        return {name: index for index, name in enumerate(self.cohort.variable_names)}
 
     @cached_property
     def tables(self) -> FeatureTables:
@@ -58,7 +82,7 @@ class ReleasedCohort:
         return self.tables.marginals[name]
 
     def has_variables(self, names: Collection[str]) -> bool:
-        return all(name in self.tables.marginals for name in names)
+        return self.tables.marginals.keys() >= set(names)
 
     def has_merged_levels(self, name: str) -> bool:
         """Return whether the levels that the count gate suppresses hold a notable share of the records.
@@ -87,7 +111,7 @@ class ReleasedCohort:
             cohort.noise_plan.min_record_count,
         )
 
-    @property
+    @cached_property
     def count_noise(self) -> float:
         """About the standard deviation of the noise on a count of the marginal answer."""
         return float(self.marginal_answer["noise_factor"][0]) * math.sqrt(len(self.cohort.variable_names))
@@ -104,6 +128,7 @@ class Consortium:
         self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
         self._site_variables = {site.name: site.variable_names for site in roster.sites}
         self._distributions: dict[str, dict[ReleasedCohort, Marginal]] = {}
+        self._points: dict[tuple[ReleasedCohort, str], Points] = {}
 
     @cached_property
     def cohorts(self) -> list[ReleasedCohort]:
@@ -125,6 +150,19 @@ class Consortium:
             )
             self._distributions[name] = dict(zip(cohorts, marginals, strict=True))
         return self._distributions[name][cohort]
+
+    def get_points(self, cohort: ReleasedCohort, name: str) -> Points:
+        """Return `get_distribution` as its levels, or as equally probable quantiles."""
+        if (cohort, name) not in self._points:
+            marginal = self.get_distribution(cohort, name)
+            if grid := cohort.tables.get_grid(name):
+                values = marginal.get_quantiles(_POINT_PROBABILITIES)
+                points = Points(grid.encode_values(values), np.ones(len(values)), values)
+            else:
+                levels = np.arange(len(marginal.level_counts))
+                points = Points(levels, marginal.level_counts.astype(np.float64), levels.astype(np.float64))
+            self._points[cohort, name] = points
+        return self._points[cohort, name]
 
     def read_answers(self, cohorts: Sequence[ReleasedCohort], query: Query) -> list[Arrays]:
         keys = [AnswerKey(item.site, item.cohort.cohort_id, query) for item in cohorts]
@@ -196,7 +234,10 @@ def _predict_correlations(tables: FeatureTables, model: Model) -> Iterator[tuple
 
     groups: dict[tuple[str, ...], list[ModelTerm]] = {}
     for term in model.terms:
-        groups.setdefault(tuple(factor.variable for factor in term.factors), []).append(term)
+        names = tuple([factor.variable for factor in term.factors])
+        # The features of a continuous variable are taken as uncorrelated.
+        if len(names) != 1 or len(tables.marginals[names[0]].level_counts):
+            groups.setdefault(names, []).append(term)
     for first, second in (pair for group in groups.values() for pair in combinations(group, 2)):
         if value := round(math.prod(map(correlate_factors, first.factors, second.factors)), 4):
             yield first.index, second.index, value

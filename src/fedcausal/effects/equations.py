@@ -54,8 +54,10 @@ class Solution(NamedTuple):
     steps: Steps
     # Of the steps.
     pooled: PooledStep
-    # The cohorts' mean of `Steps.mean_products`.
-    mean_products: Array
+
+    @property
+    def mean_products(self) -> Array:
+        return self.steps.mean_products
 
     def measure_step(self, step: Array) -> float:
         """Return the root mean square of the change that `step` makes to the linear predictor."""
@@ -119,8 +121,7 @@ def solve_equations(equations: list[ScoreEquations]) -> Solution:
     )
     columns = zip(steps.steps.T, variances, predicted, steps.is_free.T, strict=True)
     pooled = PooledStep(*np.transpose([_pool_coefficient(*column) for column in columns]))
-    weights = np.square([item.scales[0] for item in equations])
-    return Solution(equations, steps, pooled, np.average(steps.mean_products, axis=0, weights=weights))
+    return Solution(equations, steps, pooled)
 
 
 def _pool_coefficient(
@@ -186,54 +187,58 @@ def list_estimates(
     true_step, between_variances = estimate_true_step(solution)
     true_squares = np.maximum(true_step**2, solution.pooled.means**2 - solution.pooled.variances)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2
-    (correction, omitted_confounding), estimates = _extrapolate_polynomials(terms, items, solution), []
-    for row, (item, equations) in enumerate(zip(items, solution.equations, strict=True)):
-        weights = build_contrast_weights(item.cohort, len(true_step))
-        # The error of the information multiplies the step.
-        sensitivities = weights @ steps.inverses[row]
-        shared_errors = steps.shared_variances[row] @ true_squares
-        own_squares = steps.steps[row] ** 2 - steps.covariances[row].diagonal()
-        squares = np.maximum(true_squares + between_variances, own_squares * weights.any(axis=0))
-        own_errors = steps.information_variances[row] @ squares - shared_errors
-        biases = NORMAL_QUANTILE * np.sqrt(sensitivities**2 @ shared_errors)
-        if is_ratio(estimand.measure):
-            biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
-        biases = np.hypot(biases, omitted_confounding) + (item.cohort.tail_biases or 0.0)
-        covariances, predicted = (
-            weights @ matrices[row] @ weights.T
-            for matrices in (steps.covariances, steps.predicted_covariances)
+    # Its axes are the cohort, the contrast and the coefficient.
+    weights = np.array([build_contrast_weights(item.cohort, len(true_step)) for item in items])
+    correction, omitted_confounding = _extrapolate_polynomials(terms, weights, solution)
+    starts, score_variances, scales = (
+        np.array([getattr(item, name) for item in solution.equations])
+        for name in ("start", "score_variances", "scales")
+    )
+    # The error of the information multiplies the step.
+    sensitivities, shared_errors = weights @ steps.inverses, steps.shared_variances @ true_squares
+    own_squares = steps.steps**2 - np.einsum("cii->ci", steps.covariances)
+    squares = np.maximum(true_squares + between_variances, own_squares * weights.any(axis=1))
+    own_errors = np.einsum("cij,cj->ci", steps.information_variances, squares) - shared_errors
+    biases = NORMAL_QUANTILE * np.sqrt(np.einsum("cki,ci->ck", sensitivities**2, shared_errors))
+    if is_ratio(estimand.measure):
+        biases = np.hypot(biases, sizes * curvature + (weights @ true_step) ** 2 / (2 * sizes))
+    biases = np.hypot(biases, omitted_confounding)
+    covariances = (
+        weights @ steps.covariances @ weights.mT + sensitivities * own_errors[:, None] @ sensitivities.mT
+    )
+    predicted = weights @ steps.predicted_covariances @ weights.mT
+    is_usable = np.asarray(weights.any(axis=2) & ~(weights * ~steps.is_free[:, None]).any(axis=2))
+    values = np.einsum("cki,ci->ck", weights, starts + steps.steps) + correction
+    start_values = np.einsum("cki,ci->ck", weights, starts)
+    # A contrast's first term is the exposure's own.
+    noises = np.take_along_axis(
+        np.sqrt(score_variances) / scales.clip(1e-9) ** 2, (weights != 0).argmax(axis=2), 1
+    )
+    return [
+        CohortEstimate(
+            item.cohort,
+            item.sums.record_count,
+            values[row],
+            covariances[row],
+            predicted[row],
+            is_usable[row],
+            biases[row] + (item.cohort.tail_biases or 0.0),
+            start_values[row],
+            noises[row],
         )
-        covariances += sensitivities * own_errors @ sensitivities.T
-        is_usable = np.asarray(weights.any(axis=1) & ~weights[:, ~steps.is_free[row]].any(axis=1))
-        values = weights @ (equations.start + steps.steps[row]) + correction
-        # A contrast's first term is the exposure's own.
-        indices = (weights != 0).argmax(axis=1)
-        estimates.append(
-            CohortEstimate(
-                item.cohort,
-                item.sums.record_count,
-                values,
-                covariances,
-                predicted,
-                is_usable,
-                biases,
-                weights @ equations.start,
-                np.sqrt(equations.score_variances[indices]) / equations.scales[indices].clip(1e-9) ** 2,
-            )
-        )
-    return estimates
+        for row, item in enumerate(items)
+    ]
 
 
 def _extrapolate_polynomials(
-    terms: Sequence[Term], items: Sequence[CohortSums], solution: Solution
+    terms: Sequence[Term], weights: Array, solution: Solution
 ) -> tuple[Array, Array]:
     """Return what polynomials of higher degrees would add to each contrast, and a bound on its error."""
     degrees: dict[str, dict[int, int]] = {}
     for index, term in enumerate(terms, 1):
         if len(term) == 1 and isinstance(term[0], Curve):
             degrees.setdefault(term[0].variable, {})[index] = len(term[0].loadings)
-    steps, (corrections, bounds) = solution.steps, np.zeros((2, len(items[0].cohort.contrasts)))
-    weights = np.array([build_contrast_weights(item.cohort, 1 + len(terms)) for item in items])
+    steps, (corrections, bounds) = solution.steps, np.zeros((2, weights.shape[1]))
     coefficients = np.array([item.start for item in solution.equations]) + steps.steps
     sizes = np.square([item.scales[0] for item in solution.equations])[:, None] * weights.any(axis=2)
     for own_degrees in degrees.values():

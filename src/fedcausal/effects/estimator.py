@@ -39,6 +39,8 @@ class EffectEstimator:
 
     def load_answers(self) -> None:
         """Read every answer that an estimate can need. Afterwards no method calls the source."""
+        for cohort in self.consortium.cohorts:
+            _ = cohort.tables, cohort.feature_maps
         self.moments.load_answers()
         self.families.load_answers()
 

@@ -8,6 +8,7 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -16,17 +17,25 @@ from msgspec.structs import replace
 from fedcausal.effects import equations, wording
 from fedcausal.effects.cohorts import Consortium, ReleasedCohort, describe_cohort, predict_scales
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
+from fedcausal.effects.family_projection import (
+    MAX_MISSING_SHARE,
+    Projection,
+    list_covariate_terms,
+    list_main_terms,
+    list_projectable_rows,
+    measure_removed_effects,
+    project_model,
+    reduce_equations,
+)
 from fedcausal.effects.fit_records import Contrast, Estimand
 from fedcausal.effects.meta_analysis import Array
-from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, is_numeric, list_responses
-from fedcausal.effects.newton_step import ScoreEquations
+from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, list_responses
+from fedcausal.effects.newton_step import ScoreEquations, compute_mean_products, stack_equations
 from fedcausal.effects.reporting import CohortEstimate, build_effects
 from fedcausal.effects.results import Effect, is_ratio
-from fedcausal.effects.terms import get_line_unit
 from fedcausal.protocol.family_queries import (
     Family,
     FamilyQuery,
-    Feature,
     Levels,
     Missing,
     Spline,
@@ -37,19 +46,15 @@ from fedcausal.protocol.plans import PlanSource
 from fedcausal.queries.family.answer import FamilySums, decode_family_answer
 from fedcausal.queries.family.models import build_models
 
-# A family takes an optional variable as 0 where it is missing, which leaves confounding beyond this share.
-_MAX_MISSING_SHARE = 0.02
 # The most of a numeric variable's variance that the family's features may miss.
 _MAX_MISFIT = 0.1
 # Allowances for bias, as shares of the estimate: for each unit of that share, and for a continuous variable.
 _MISFIT_BIAS_RATIO, _CONTINUOUS_BIAS_SHARE = 2.5, 0.01
 # The error of one Newton step, as a share of the squared change of a cohort's predictor.
 _OWN_CURVATURE_SHARE = 0.5
-# Allowances for the sites' record weights: see `_bound_weighting_bias`.
+# Allowances for the sites' record weights.
 _INDIRECT_BIAS_SHARE, _CURVED_BIAS_SHARE = 0.15, 0.25
-_PROBABILITIES = (np.arange(200) + 0.5) / 200
-_RIDGE = 1e-4
-_CACHED_FAMILY_COUNT = 16
+_CACHED_FAMILY_COUNT = 64
 
 
 class _Location(NamedTuple):
@@ -58,14 +63,15 @@ class _Location(NamedTuple):
     family: Family
 
 
-class _Projection(NamedTuple):
-    """The question's model at one cohort, in terms of a family's coefficients."""
+class _ReleasedFamily(NamedTuple):
+    """For each cohort that released the family."""
 
-    # One column for each of the model's coefficients: the intercept, the exposure's, then the covariates'.
-    columns: Array
-    # For each contrast: the effect that a coefficient of 1 stands for. It is 0 if there is no estimate.
-    units: Array
-    misfit: float
+    cohorts: list[ReleasedCohort]
+    items: list[CohortSums]
+    # The first axis of each array is the cohort.
+    equations: ScoreEquations
+    # As in `Solution`.
+    mean_products: Array
 
 
 class FamilyEstimator:
@@ -163,8 +169,7 @@ class FamilyEstimator:
     def _read_sums(self, cohort: ReleasedCohort, location: _Location) -> FamilySums | None:
         return self._read_answer(cohort, location.query_id)[location.index_in_query]
 
-    def _load_family(self, location: _Location) -> tuple[dict[ReleasedCohort, CohortSums], Array]:
-        """Return the cohorts that released the family, and `Solution.mean_products`."""
+    def _load_family(self, location: _Location) -> _ReleasedFamily | None:
         family, items = location.family, {}
         query, start = build_family_query([family]), np.zeros(family.size) + (family.coefficients or 0.0)
         for cohort in self._consortium.cohorts:
@@ -176,38 +181,32 @@ class FamilyEstimator:
                         start,
                     )
         if not items:
-            return {}, np.empty(0)
-        systems = [equations.build_equations(item, 1.0) for item in items.values()]
-        return items, equations.solve_equations(systems).mean_products
+            return None
+        systems = stack_equations([equations.build_equations(item, 1.0) for item in items.values()])
+        return _ReleasedFamily(list(items), list(items.values()), systems, compute_mean_products(systems))
 
     def _estimate_from_family(
         self, scope: Scope, estimand: Estimand, exposure: Exposure, location: _Location
     ) -> list[CohortEstimate]:
-        all_items, mean_products = self._read_family(location)
-        pairs = [
-            (_allow_for_suppressed_levels(item, cohort, estimand, exposure), projection)
-            for cohort, item in all_items.items()
-            if cohort in scope.cohorts
-            and (projection := _project_model(scope, exposure, location.family, cohort))
-        ]
-        misfit = float(np.median([projection.misfit for _, projection in pairs])) if pairs else math.inf
+        family, released = location.family, self._read_family(location)
+        if not released or not (rows := list_projectable_rows(scope, family, released.cohorts)):
+            return []
+        projection = project_model(scope, exposure, family, [released.cohorts[row] for row in rows])
+        is_used = np.asarray(projection.units.any(axis=1))
+        misfit = float(np.median(projection.misfits[is_used])) if is_used.any() else math.inf
         if misfit > _MAX_MISFIT:
             return []
-        pairs = [pair for pair in pairs if pair[1].misfit <= _MAX_MISFIT]
-        dispersions = equations.estimate_dispersions(estimand, [item for item, _ in pairs])
-        items, systems, removed_squares = [], [], []
-        for (item, projection), dispersion in zip(pairs, dispersions, strict=True):
-            system, removed_square = _reduce_equations(
-                equations.build_equations(item, dispersion), projection.columns, mean_products
-            )
-            if not is_ratio(estimand.measure):
-                system = system._replace(dispersion=dispersion + removed_square)
-            contrasts = tuple(
-                ((index, unit),) if unit else () for index, unit in enumerate(projection.units.tolist(), 1)
-            )
-            items.append(item._replace(cohort=replace(item.cohort, contrasts=contrasts)))
-            systems.append(system)
-            removed_squares.append(removed_square)
+        is_used &= projection.misfits <= _MAX_MISFIT
+        rows, projection = list(compress(rows, is_used)), Projection(*(item[is_used] for item in projection))
+        items = [
+            _describe_contrasts(released.items[row], released.cohorts[row], estimand, exposure, units)
+            for row, units in zip(rows, projection.units.tolist(), strict=True)
+        ]
+        full = ScoreEquations(*(np.asarray(item)[rows] for item in released.equations))  # type: ignore[arg-type]
+        reduced, removed_squares = reduce_equations(full, projection.columns, released.mean_products)
+        dispersions = equations.estimate_dispersions(estimand, items)
+        dispersions = dispersions if is_ratio(estimand.measure) else dispersions + removed_squares
+        systems = list(map(ScoreEquations, *reduced[:-1], dispersions))
         solution, removed_square = equations.solve_equations(systems), float(np.median(removed_squares))
         bias_share = _CONTINUOUS_BIAS_SHARE * (misfit > 0)
         if is_ratio(estimand.measure):
@@ -218,14 +217,21 @@ class FamilyEstimator:
         if equations.is_exposure_determined(solution):
             return []
         terms: list[Term] = [(feature,) for feature in exposure.features]
-        terms += _list_covariate_terms(scope, location.family).values()
+        terms += list_covariate_terms(scope, location.family).values()
         estimates = equations.list_estimates(estimand, terms, items, solution, removed_square)
         if is_ratio(estimand.measure):
             estimates = _allow_for_own_steps(estimates, solution, exposure.size)
-        for index, ((_, projection), estimate) in enumerate(zip(pairs, estimates, strict=True)):
-            biases = _bound_weighting_bias(scope, location.family, projection, systems[index], mean_products)
-            biases += _MISFIT_BIAS_RATIO * max(misfit, projection.misfit) * np.abs(estimate.values)
-            estimates[index] = estimate._replace(biases=estimate.biases + biases)
+        # The weights that a site gives to records with extreme regressors leave the family's own coefficients
+        # unbiased, but not what the removed terms add to the exposure's.
+        indirect, curved = measure_removed_effects(
+            scope, family, projection, reduced.start, released.mean_products
+        )
+        biases = _INDIRECT_BIAS_SHARE * indirect + _CURVED_BIAS_SHARE * curved
+        sizes = np.abs([item.values for item in estimates])
+        biases += _MISFIT_BIAS_RATIO * np.maximum(misfit, projection.misfits)[:, None] * sizes
+        estimates = [
+            item._replace(biases=item.biases + row) for item, row in zip(estimates, biases, strict=True)
+        ]
         estimates = [item for item in estimates if item.is_usable.any()]
         if not estimates:
             return []
@@ -236,17 +242,21 @@ class FamilyEstimator:
         return [item._replace(biases=item.biases + bias_share * np.abs(means)) for item in estimates]
 
 
-def _allow_for_suppressed_levels(
-    item: CohortSums, cohort: ReleasedCohort, estimand: Estimand, exposure: Exposure
+def _describe_contrasts(
+    item: CohortSums, cohort: ReleasedCohort, estimand: Estimand, exposure: Exposure, units: Sequence[float]
 ) -> CohortSums:
-    if estimand.measure != "slope":
-        return item
-    distance = cohort.bound_suppressed_distance(estimand.question.outcome) / item.cohort.scales[0] ** 2
-    biases = (
-        distance * exposure.step * table.magnitude / table.deviation**2 if table else 0.0
-        for table in map(cohort.tables.get_table, exposure.features)
-    )
-    return item._replace(cohort=replace(item.cohort, tail_biases=tuple(biases)))
+    """Add each contrast's coefficient, and its allowance for the outcome's suppressed levels."""
+    contrasts = tuple(((index, unit),) if unit else () for index, unit in enumerate(units, 1))
+    biases: tuple[float, ...] = ()
+    if estimand.measure == "slope" and (
+        distance := cohort.bound_suppressed_distance(estimand.question.outcome)
+    ):
+        distance /= item.cohort.scales[0] ** 2
+        biases = tuple(
+            distance * exposure.step * table.magnitude / table.deviation**2 if table else 0.0
+            for table in map(cohort.tables.get_table, exposure.features)
+        )
+    return item._replace(cohort=replace(item.cohort, contrasts=contrasts, tail_biases=biases))
 
 
 def _allow_for_own_steps(
@@ -262,27 +272,6 @@ def _allow_for_own_steps(
     ]
 
 
-def _bound_weighting_bias(
-    scope: Scope, family: Family, projection: _Projection, reduced: ScoreEquations, mean_products: Array
-) -> Array:
-    """Return each contrast's allowance for the weights that a site gives to records with extreme regressors.
-
-    They leave the family's own coefficients unbiased, but not what the removed terms add to the exposure's:
-    the path through other regressors, and the trend of the exposure's curve.
-    """
-    indices, curve = list(_list_main_terms(family, scope.question.exposure)), np.zeros(family.size)
-    curve[indices] = (np.zeros(family.size) + (family.coefficients or 0.0))[indices]
-    columns = projection.columns[:, 1 : 1 + len(projection.units)]
-    gram = columns.T @ mean_products @ columns
-    direct = np.linalg.lstsq(gram, columns.T @ mean_products @ curve)[0]
-    remainder = curve - columns @ direct
-    curvatures = np.sqrt(max(remainder @ mean_products @ remainder, 0.0) / gram.diagonal().clip(1e-12))
-    indirect = np.abs(reduced.start[1 : 1 + len(direct)] - direct)
-    return np.asarray(
-        np.abs(projection.units) * (_INDIRECT_BIAS_SHARE * indirect + _CURVED_BIAS_SHARE * curvatures)
-    )
-
-
 def _has_model(scope: Scope, response: Response, family: Family) -> bool:
     """Return whether the family has the question's link, and main effects of all of its variables."""
     expected = response.family
@@ -293,31 +282,15 @@ def _has_model(scope: Scope, response: Response, family: Family) -> bool:
     ):
         return False
     for name in (scope.question.exposure, *scope.covariates):
-        count = len(_list_main_terms(family, name))
+        count = len(list_main_terms(family, name))
         is_categorical = scope.get_variable(name).type == "categorical"
         if not count or (is_categorical and count < len(scope.rank_levels(name)) - 1):
             return False
     return all(
-        any(isinstance(item, Spline) and item.period for item in _list_main_terms(family, name).values())
+        any(isinstance(item, Spline) and item.period for item in list_main_terms(family, name).values())
         for name in scope.covariates
         if name in scope.consortium.dictionary.dates
     )
-
-
-def _list_main_terms(family: Family, name: str) -> dict[int, Feature]:
-    return {
-        index: term[0]
-        for index, term in enumerate(family.terms, 1)
-        if len(term) == 1 and term[0].variable == name and not isinstance(term[0], Missing)
-    }
-
-
-def _list_covariate_terms(scope: Scope, family: Family) -> dict[int, Term]:
-    return {
-        index: term
-        for index, term in enumerate(family.terms, 1)
-        if all(item.variable in scope.covariates and not isinstance(item, Missing) for item in term)
-    }
 
 
 def _list_restricting_names(scope: Scope, family: Family) -> list[str]:
@@ -327,102 +300,7 @@ def _list_restricting_names(scope: Scope, family: Family) -> list[str]:
         name
         for name in names - {*family.optional, scope.question.exposure, *scope.covariates}
         if any(
-            item.has_variables([name]) and item.tables.get_missing_share(name) > _MAX_MISSING_SHARE
+            item.has_variables([name]) and item.tables.get_missing_share(name) > MAX_MISSING_SHARE
             for item in scope.cohorts
         )
     ]
-
-
-def _project_model(
-    scope: Scope, exposure: Exposure, family: Family, cohort: ReleasedCohort
-) -> _Projection | None:
-    exposure_name, covariates = scope.question.exposure, set(scope.covariates)
-    for name in {exposure_name, *covariates}.intersection(family.optional):
-        if cohort.tables.get_missing_share(name) > _MAX_MISSING_SHARE:
-            return None
-    for name in (exposure_name, *covariates):
-        if len(scope.get_variable(name).levels) > 2 and cohort.has_merged_levels(name):
-            return None
-    if cohort.has_unresolved_tail(exposure_name) or (
-        family.link == "identity" and cohort.has_unresolved_tail(family.response.variable)
-    ):
-        return None
-    main_terms = _list_main_terms(family, exposure_name)
-    loadings, misfits = _fit_functions(scope, cohort, list(main_terms.values()), exposure.features)
-    kept_indices = list(_list_covariate_terms(scope, family))
-    exposure_columns = np.zeros((family.size, len(exposure.features)))
-    exposure_columns[list(main_terms)] = loadings
-    identity = np.eye(family.size)
-    columns = np.hstack([identity[:, :1], exposure_columns, identity[:, kept_indices]])
-    if is_numeric(scope.get_variable(exposure_name)):
-        units, misfit = np.array([exposure.step * get_line_unit(exposure.features[0])]), float(misfits[0])
-    else:
-        units, misfit = 1.0 * (misfits < 1e-3), 0.0
-    if family.link == "identity":
-        slopes, outcome_misfits = _fit_functions(scope, cohort, [family.response], [family.response])
-        units, misfit = units * slopes[0, 0], misfit + float(outcome_misfits[0])
-    return _Projection(columns, units, misfit) if units.any() else None
-
-
-def _fit_functions(
-    scope: Scope, cohort: ReleasedCohort, features: Sequence[Feature], targets: Sequence[Feature]
-) -> tuple[Array, Array]:
-    """Regress functions of one variable on its `features`, under the cohort's marginal.
-
-    The function is the value itself for a numeric variable, and otherwise each of `targets`. Return the
-    loadings, by feature and function, and the share of each function's variance that they miss.
-    """
-    marginal = scope.consortium.get_distribution(cohort, features[0].variable)
-    if grid := cohort.tables.get_grid(marginal.variable.name):
-        values = marginal.get_quantiles(_PROBABILITIES)[:, None]
-        codes, weights = grid.encode_values(values[:, 0]), np.ones(len(values))
-    else:
-        codes, weights = np.arange(len(marginal.level_counts)), marginal.level_counts.astype(np.float64)
-        indicators = [target.values for target in targets if isinstance(target, Levels)]
-        values = np.array([codes] if is_numeric(marginal.variable) else indicators, np.float64).T
-    tables = map(cohort.tables.get_table, features)
-    basis = np.transpose([table.unit * table.integers[codes] if table else 0.0 * codes for table in tables])
-    basis, values = (
-        (item - np.average(item, axis=0, weights=weights)) * np.sqrt(weights)[:, None]
-        for item in (basis, values)
-    )
-    gram = basis.T @ basis
-    ridges = (_RIDGE if grid else 1e-10) * gram.diagonal() + 1e-12
-    loadings = np.linalg.solve(gram + np.diag(ridges), basis.T @ values)
-    totals, residuals = (np.square(item).sum(axis=0) for item in (values, values - basis @ loadings))
-    misfits = np.where(totals > 0, residuals / totals.clip(1e-300), 1.0)
-    return loadings * (totals > 0), np.where(misfits > 1e-5, misfits, 0.0) + 1e-9 * bool(grid)
-
-
-def _reduce_equations(
-    full: ScoreEquations, columns: Array, mean_products: Array
-) -> tuple[ScoreEquations, float]:
-    """Return the equations of the coefficients in `columns`, and the mean square of the removed predictor."""
-    is_released = np.isfinite(full.score_variances)
-    columns = columns * is_released[:, None]
-    gram = columns.T @ mean_products @ columns
-    start = np.linalg.solve(
-        gram + np.diag(1e-9 * gram.diagonal() + (gram.diagonal() == 0)),
-        columns.T @ mean_products @ full.start,
-    )
-    removed, squares = (full.start - columns @ start) * is_released, columns**2
-    is_pair_released = np.isfinite(full.information_variances)
-    information_variances = np.where(is_pair_released, full.information_variances, 0.0)
-    score_variances = squares.T @ (
-        np.where(is_released, full.score_variances, 0.0) + information_variances @ removed**2
-    )
-    is_used = np.asarray(squares.any(axis=0))
-    is_known = (squares.T @ ~is_pair_released @ squares == 0) & np.outer(is_used, is_used)
-    predicted = columns.T @ (full.correlations * np.outer(full.scales, full.scales)) @ columns
-    scales = np.sqrt(predicted.diagonal().clip(0))
-    reduced = ScoreEquations(
-        start,
-        columns.T @ (full.scores + full.information @ removed),
-        np.where(is_used, score_variances, np.inf),
-        columns.T @ full.information @ columns,
-        np.where(is_known, squares.T @ information_variances @ squares, np.inf),
-        scales,
-        predicted / np.outer(scales, scales).clip(1e-300),
-        full.dispersion,
-    )
-    return reduced, max(float(removed @ mean_products @ removed), 0.0)

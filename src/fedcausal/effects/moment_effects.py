@@ -30,7 +30,7 @@ from fedcausal.effects.scales import (
 from fedcausal.effects.score_intervals import EffectCurve, compute_score_intervals
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.queries import MomentQuery
-from fedcausal.queries.features import build_feature_maps, scale_feature_map
+from fedcausal.queries.features import scale_feature_map
 
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
@@ -102,13 +102,12 @@ class MomentEstimator:
         columns: dict[str, list[CohortVariable | None]] = {name: [None] * len(cohorts) for name in new_names}
         answers = self.load_answers().answers
         for row, item in enumerate(cohorts):
-            marginals, cohort = item.all_marginals, item.cohort
-            indices = [i for i, marginal in enumerate(marginals) if marginal.variable.name in new_names]
-            feature_maps = build_feature_maps(marginals, item.marginal_answer, indices)
-            for index, feature_map in zip(indices, feature_maps, strict=True):
-                if len(feature_map.slots):
-                    columns[marginals[index].variable.name][row] = CohortVariable(
-                        self._consortium.get_distribution(item, marginals[index].variable.name),
+            cohort = item.cohort
+            for name in new_names & item.variable_indices.keys():
+                index = item.variable_indices[name]
+                if len((feature_map := item.feature_maps.build_map(index)).slots):
+                    columns[name][row] = CohortVariable(
+                        self._consortium.get_distribution(item, name),
                         scale_feature_map(feature_map, answers[row]["feature_scales"][index]),
                         item.count_noise,
                         cohort.noisy_record_count,

@@ -62,7 +62,8 @@ class Steps(NamedTuple):
     # The same, predicted from the cohort's marginals and the other cohorts' sums. Only these give weights,
     # so that a cohort's weight does not depend on its own noise.
     predicted_covariances: Array
-    # The information for each unit of the intercept's. Its quadratic form is a mean squared predictor.
+    # The cohorts' mean of the information for each unit of the intercept's, so it has no cohort axis. Its
+    # quadratic form is a mean squared predictor.
     mean_products: Array
     inverses: Array
     # The variance of each entry of the information about its true value: in all, and the part that comes
@@ -71,11 +72,60 @@ class Steps(NamedTuple):
     shared_variances: Array
 
 
+class _Shrinkage(NamedTuple):
+    """The first axis of the first three is the cohort's own value, then its prediction by the others."""
+
+    # The standardized information, the variances of its entries, and their units.
+    matrices: Array
+    variances: Array
+    units: Array
+    is_free: NDArray[np.bool_]
+    is_used: NDArray[np.bool_]
+    # The weights of the cohort's own entries.
+    shares: Array
+
+
+def stack_equations(equations: Sequence[ScoreEquations]) -> ScoreEquations:
+    """Give each field the cohort as its first axis. All `equations` must have the same terms."""
+    return ScoreEquations._make(map(np.array, zip(*equations, strict=True)))
+
+
 def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     """Solve each cohort's equations. All of them must have the same terms."""
-    _, scores, score_variances, information, variances, scales, correlations, dispersions = map(
-        np.array, zip(*equations, strict=True)
+    stacked = stack_equations(equations)
+    matrices, variances, units, is_free, is_used, shares = _shrink_information(stacked)
+    matrices, (remaining, errors) = _raise_eigenvalues(matrices, variances), variances
+    inverses = np.linalg.inv(matrices) / units * is_used
+    noise_variances = np.where(is_free, stacked.score_variances, 0.0)[:, None, :]
+    covariances = (
+        np.reshape(stacked.dispersion, (-1, 1, 1)) * inverses + inverses * noise_variances @ inverses
     )
+    return Steps(
+        is_free=is_free,
+        steps=np.einsum("cij,cj->ci", inverses[0], stacked.scores),
+        covariances=covariances[0],
+        predicted_covariances=covariances[1],
+        mean_products=_average_products(matrices[0] * units[0] * is_used, stacked.scales),
+        inverses=inverses[0],
+        information_variances=remaining * units[0] ** 2,
+        shared_variances=np.minimum((1 - shares) ** 2 * errors, remaining) * units[0] ** 2,
+    )
+
+
+def compute_mean_products(stacked: ScoreEquations) -> Array:
+    """Return `Steps.mean_products` alone, from the result of `stack_equations`."""
+    matrices, variances, units, _, is_used, _ = _shrink_information(stacked)
+    return _average_products(
+        _raise_eigenvalues(matrices[0], variances[0]) * units[0] * is_used, stacked.scales
+    )
+
+
+def _average_products(information: Array, scales: Array) -> Array:
+    return np.asarray(np.average(information / information[:, :1, :1], axis=0, weights=scales[:, 0] ** 2))
+
+
+def _shrink_information(stacked: ScoreEquations) -> _Shrinkage:
+    _, _, score_variances, information, variances, scales, correlations, _ = stacked
     is_free = (scales > 0) & np.isfinite(score_variances)
     is_used = is_free[:, :, None] & is_free[:, None, :]
     scales, identity = np.where(is_free, scales, 1.0), np.eye(scales.shape[1])
@@ -88,29 +138,12 @@ def compute_steps(equations: Sequence[ScoreEquations]) -> Steps:
     totals = np.maximum(_sum_other_cohorts(weights), 1e-12)
     means = _sum_other_cohorts(weights * observed) / totals
     predicted, errors, _ = _shrink_entries(means, 1 / totals, 0.0, 0.0, _CONSORTIUM_PRIOR)
-    if len(equations) > 1:
+    if len(scales) > 1:
         shrunk, remaining, shares = _shrink_entries(observed, variances, predicted, errors, _COHORT_PRIOR)
     else:
         shrunk, remaining, shares = _shrink_entries(observed, variances, 0.0, 0.0, _CONSORTIUM_PRIOR)
-    matrices = _raise_eigenvalues(
-        np.where(is_used, np.array([shrunk, predicted]) + correlations, identity),
-        np.array([remaining, errors]) * is_used,
-    )
-
-    inverses = np.linalg.inv(matrices) / units * is_used
-    noise_variances = np.where(is_free, score_variances, 0.0)[:, None, :]
-    covariances = dispersions[:, None, None] * inverses + inverses * noise_variances @ inverses
-    shrunk_information = matrices[0] * units[0] * is_used
-    return Steps(
-        is_free=is_free,
-        steps=np.einsum("cij,cj->ci", inverses[0], scores),
-        covariances=covariances[0],
-        predicted_covariances=covariances[1],
-        mean_products=shrunk_information / shrunk_information[:, :1, :1],
-        inverses=inverses[0],
-        information_variances=remaining * is_used * units[0] ** 2,
-        shared_variances=np.minimum((1 - shares) ** 2 * errors, remaining) * is_used * units[0] ** 2,
-    )
+    matrices = np.where(is_used, np.array([shrunk, predicted]) + correlations, identity)
+    return _Shrinkage(matrices, np.array([remaining, errors]) * is_used, units, is_free, is_used, shares)
 
 
 def _estimate_levels(observed: Array, variances: Array) -> tuple[Array, Array]:
@@ -152,18 +185,17 @@ def _shrink_entries(
     `mean_variances` are those of `means` themselves.
     """
     differences, noise_variances = observed - means, np.minimum(noise_variances, 1e12)
-    narrow = _list_narrow_variances(prior, observed.shape[-1]) + mean_variances + 0 * observed
+    narrow, squares = _list_narrow_variances(prior, observed.shape[-1]) + mean_variances, differences**2
     # The wide part has heavy tails, so that no precise entry is shrunk.
-    wide = narrow + np.maximum(prior.wide_deviation**2, differences**2 - 4 * noise_variances)
-    totals = np.array([narrow, wide]) + noise_variances
-    log_densities = -(differences**2 / totals + np.log(totals)) / 2
-    log_odds = (
-        log_densities[1] - log_densities[0] + np.log(prior.wide_probability / (1 - prior.wide_probability))
-    )
-    probability = (1 + np.tanh(log_odds / 2)) / 2
-    probabilities, shares = np.array([1 - probability, probability]), np.array([narrow, wide]) / totals
-    share = (probabilities * shares).sum(axis=0)
-    spread = (probabilities * (shares - share) ** 2).sum(axis=0) * differences**2
+    wide = narrow + np.maximum(prior.wide_deviation**2, squares - 4 * noise_variances)
+    narrow_total, wide_total = narrow + noise_variances, wide + noise_variances
+    # The narrow part's density over the wide part's. The exponent is negative, so it cannot overflow.
+    odds = np.sqrt(wide_total / narrow_total) * np.exp(squares / 2 * (1 / wide_total - 1 / narrow_total))
+    probability = 1 / (1 + odds * ((1 - prior.wide_probability) / prior.wide_probability))
+    narrow_share = narrow / narrow_total
+    excess = wide / wide_total - narrow_share
+    share = narrow_share + probability * excess
+    spread = probability * (1 - probability) * excess**2 * squares
     return means + share * differences, share * noise_variances + spread, share
 
 

@@ -86,27 +86,37 @@ def build_feature_maps(
 
     `marginals` are all those of `marginal_answer`. A suppressed variable has no features.
     """
-    scales, squared_norm = get_noise_scales(marginal_answer), _estimate_squared_norm(marginals)
-    max_jump = compute_max_jump(marginals, scales)
-    # About the standard deviation of the noise on a sum of products of two primary features.
-    product_noise = max(
-        0.707 * scales.moment_noise_factor * (1.5 * squared_norm + 12), scales.moment_floor_deviation
-    )
-    basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
-    max_basis_size = max(basis_sizes, default=0)
-    while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
-        max_basis_size -= 1
-    feature_maps, weights = [], _choose_weights(marginals, squared_norm)
-    for index in range(len(marginals)) if indices is None else indices:
-        marginal, basis_size = marginals[index], min(basis_sizes[index], max_basis_size)
+    builder = FeatureMapBuilder(marginals, marginal_answer)
+    return list(map(builder.build_map, range(len(marginals)) if indices is None else indices))
+
+
+class FeatureMapBuilder:
+    """Holds what the maps of a cohort's variables share. See `build_feature_maps`."""
+
+    def __init__(self, marginals: Sequence[Marginal], marginal_answer: Arrays) -> None:
+        scales, squared_norm = get_noise_scales(marginal_answer), _estimate_squared_norm(marginals)
+        # About the standard deviation of the noise on a sum of products of two primary features.
+        product_noise = max(
+            0.707 * scales.moment_noise_factor * (1.5 * squared_norm + 12), scales.moment_floor_deviation
+        )
+        basis_sizes = [_choose_basis_size(marginal, product_noise) for marginal in marginals]
+        max_basis_size = max(basis_sizes, default=0)
+        while 1 + sum(1 + min(size, max_basis_size) for size in basis_sizes) > MAX_FEATURE_COUNT:
+            max_basis_size -= 1
+        self._basis_sizes = [min(size, max_basis_size) for size in basis_sizes]
+        self._marginals, self._weights = marginals, _choose_weights(marginals, squared_norm)
+        self._max_jump = compute_max_jump(marginals, scales)
+        self._count_noise = scales.noise_factor * math.sqrt(len(marginals))
+
+    def build_map(self, index: int) -> FeatureMap:
+        marginal, basis_size, weight = self._marginals[index], self._basis_sizes[index], self._weights[index]
         if marginal.variable.is_discrete:
-            feature_map = _build_discrete_map(marginal, basis_size, max_jump, weights[index])
+            feature_map = _build_discrete_map(marginal, basis_size, self._max_jump, weight)
         else:
-            skew_ratio = estimate_skew_ratio(marginal, scales.noise_factor * math.sqrt(len(marginals)))
-            feature_map = build_continuous_map(marginal, basis_size, skew_ratio, weights[index])
-            feature_map = _limit_tied_features(feature_map, marginal, max_jump)
-        feature_maps.append(_add_mask(feature_map, marginal))
-    return feature_maps
+            skew_ratio = estimate_skew_ratio(marginal, self._count_noise)
+            feature_map = build_continuous_map(marginal, basis_size, skew_ratio, weight)
+            feature_map = _limit_tied_features(feature_map, marginal, self._max_jump)
+        return _add_mask(feature_map, marginal)
 
 
 def compute_max_jump(marginals: Sequence[Marginal], scales: NoiseScales) -> float:

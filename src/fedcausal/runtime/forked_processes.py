@@ -19,8 +19,6 @@ ResultT = TypeVar("ResultT")
 
 # A waiting parent wakes up this often, so that a stall detector sees it run.
 _POLL_INTERVAL = 0.5
-# Without any result for this many polls, a child is taken to be stopped or deadlocked.
-_MAX_IDLE_POLL_COUNT = 120
 
 # Set in a child only.
 _child_task: tuple[Callable[[Any], Any], Sequence[Any]]
@@ -35,9 +33,14 @@ class ForkedMap(Generic[ItemT, ResultT]):
     """
 
     def __init__(
-        self, function: Callable[[ItemT], ResultT], items: Sequence[ItemT], process_count: int
+        self,
+        function: Callable[[ItemT], ResultT],
+        items: Sequence[ItemT],
+        process_count: int,
+        stall_timeout: float = 60.0,
     ) -> None:
-        self._function, self._items = function, items
+        """After `stall_timeout` seconds without a result, the children count as stopped or deadlocked."""
+        self._function, self._items, self._stall_timeout = function, items, stall_timeout
         self._process_count = min(process_count, len(items))
         self._futures: dict[int, Future[ResultT]] = {}
         self._executor: ProcessPoolExecutor | None = None
@@ -65,7 +68,7 @@ class ForkedMap(Generic[ItemT, ResultT]):
 
     def collect_results(self) -> list[ResultT]:
         pending, idle_count = set(self._futures.values()), 0
-        while pending and idle_count < _MAX_IDLE_POLL_COUNT:
+        while pending and idle_count * _POLL_INTERVAL < self._stall_timeout:
             done, pending = wait(pending, _POLL_INTERVAL)
             idle_count = 0 if done else idle_count + 1
         results = {

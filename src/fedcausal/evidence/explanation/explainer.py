@@ -123,6 +123,12 @@ class PairExplainer:
             _ = self._inspector.load_engine().summary, self._inspector.has_families
             self._estimator.load_answers()
 
+    def predict_outcome(self, edge: Edge) -> str:
+        """Return the end whose regression will probably give the edge's effects."""
+        pair = orient_pair(edge)
+        sets = self._estimator.families.list_regressor_sets(pair.target) if self._estimator else []
+        return pair.target if any(pair.source in names for names in sets) else pair.source
+
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_pair(x, y, self._graph.variables)
         finding = self._findings.get(frozenset((x, y)))
@@ -189,9 +195,10 @@ class PairExplainer:
         if minimal.effects and minimal.effects[0].source != "family":
             return minimal
         free_sets = self._estimator.list_free_sets(exposure, outcome)
-        other = self._add_adjusted_effects(
-            self._adjustment_finder.find_adjustment(exposure, outcome, free_sets)
-        )
+        other = self._adjustment_finder.find_adjustment(exposure, outcome, free_sets)
+        if other.given == minimal.given:
+            return minimal
+        other = self._add_adjusted_effects(other)
         return other if other.effects else minimal
 
     def _add_adjusted_effects(self, adjustment: Adjustment) -> Adjustment:

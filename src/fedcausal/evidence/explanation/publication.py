@@ -1,7 +1,7 @@
 """Computes the explanations that a graph is published with, on several cores."""
 
 import heapq
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import TYPE_CHECKING
 
 from fedcausal.evidence.concealment import Concealment
@@ -44,11 +44,11 @@ def compute_explanations(
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     explainer = PairExplainer(graph, inspector, withheld_sites, roster)
     complete_edges = set(sorted(graph.edges, key=_rank_edge)[:_MAX_COMPLETE_EDGE_COUNT])
-    edges, separations = graph.edges, _select_separations(graph)
-    batches: list[Sequence[Finding]] = [
-        findings[start : start + size]
-        for findings, size in ((edges, _EDGE_BATCH_SIZE), (separations, _SEPARATION_BATCH_SIZE))
-        for start in range(0, len(findings), size)
+    separations = _select_separations(graph)
+    batches: list[Sequence[Finding]] = [*_group_edges(graph.edges, explainer)]
+    batches += [
+        separations[i : i + _SEPARATION_BATCH_SIZE]
+        for i in range(0, len(separations), _SEPARATION_BATCH_SIZE)
     ]
 
     def explain_batch(findings: Sequence[Finding]) -> list[PublishedPair]:
@@ -63,6 +63,22 @@ def compute_explanations(
     with ForkedMap(explain_batch, batches, process_count) as explaining:
         pairs = [pair for batch in explaining.collect_results() for pair in batch]
     return PublishedExplanations(EXPLANATIONS_FORMAT_VERSION, pairs)
+
+
+def _group_edges(edges: Sequence[Edge], explainer: PairExplainer) -> Iterator[list[Edge]]:
+    """Keep the edges of one outcome together: loading its families takes longer than an estimate."""
+    groups: dict[str, list[Edge]] = {}
+    for edge in edges:
+        groups.setdefault(explainer.predict_outcome(edge), []).append(edge)
+    batch: list[Edge] = []
+    for group in sorted(groups.values(), key=len, reverse=True):
+        for edge in group:
+            batch.append(edge)
+            if len(batch) >= (_EDGE_BATCH_SIZE if edge is group[-1] else 2 * _EDGE_BATCH_SIZE):
+                yield batch
+                batch = []
+    if batch:
+        yield batch
 
 
 def _select_separations(graph: GraphDocument) -> list[Separation]:

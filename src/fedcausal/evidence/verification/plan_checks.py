@@ -1,6 +1,9 @@
 """Whether each round of a bundle's query plans follows from the answers of its sources."""
 
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
+from itertools import chain
 
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.evidence.bundle.stored_answers import CheckedAnswers
@@ -9,24 +12,34 @@ from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import format_count, join_names
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.plans import extend_plan, iterate_derivations
-from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.plans import PLAN_ROUND_COUNT, extend_plan, iterate_derivations
+from fedcausal.protocol.roster import PlanRound, Roster
+from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.runtime.forked_processes import ForkedMap
+
+# A smaller study derives a round faster than a process loads its kernels.
+_MIN_FORKED_VARIABLE_COUNT = 100
 
 
-def check_plan(
+@contextmanager
+def start_plan_check(
     roster: Roster,
     bodies: Mapping[AnswerKey, bytes],
     contents: Mapping[str, bytes],
     withheld_sites: Collection[str],
     cache: EngineCache,
-) -> Check:
-    """`contents` has each encoded `RoundContent` of the bundle, by digest."""
+) -> Iterator[Callable[[], Check]]:
+    """Yield a function that waits for the check. Other processes derive the rounds meanwhile.
+
+    `contents` has each encoded `RoundContent` of the bundle, by digest.
+    """
     if names := list_plan_withholders(roster, withheld_sites):
         summary = (
             "the query plan was not derived again, because it rests on the withheld answers of "
             f"{join_names(names)}"
         )
-        return Check("plan", "skipped", summary)
+        yield lambda: Check("plan", "skipped", summary)
+        return
     expected_digests = {item.content_digest for item in roster.plan_rounds.values()}
     problems = [
         f"the bundle lacks plan round {digest}" for digest in sorted(expected_digests - contents.keys())
@@ -34,15 +47,21 @@ def check_plan(
     problems += [
         f"plan round {digest} is not in the roster" for digest in sorted(contents.keys() - expected_digests)
     ]
-    for sources, plan_round in () if problems else iterate_derivations(roster):
+    derivations = [] if problems else list(iterate_derivations(roster))
+
+    def list_problems(derivation: tuple[Roster, PlanRound]) -> list[str]:
+        sources, plan_round = derivation
         content = derive_plan_round(sources, CheckedAnswers(bodies, sources, contents), cache=cache)
-        if extend_plan(sources, content).rounds[-1] != plan_round:
-            problems.append(
-                f"plan round {plan_round.content_digest} does not follow from the answers of its sources"
-            )
+        if extend_plan(sources, content).rounds[-1] == plan_round:
+            return []
+        return [f"plan round {plan_round.content_digest} does not follow from the answers of its sources"]
+
     contributors = format_count(len(roster.list_plan_contributors()), "site")
     summary = (
         f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of "
         f"{contributors}, are identical"
     )
-    return build_check("plan", summary, problems)
+    is_large = len(roster.dictionary.names) >= _MIN_FORKED_VARIABLE_COUNT
+    process_count = min(count_usable_cores() // 2, PLAN_ROUND_COUNT) if is_large else 1
+    with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
+        yield lambda: build_check("plan", summary, [*problems, *chain(*deriving.collect_results())])

@@ -4,6 +4,7 @@ import re
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from functools import cached_property
 from pathlib import Path
 from typing import Literal
@@ -19,11 +20,13 @@ from fedcausal.evidence.bundle.stored_answers import CheckedAnswers, remove_site
 from fedcausal.evidence.bundle.verifier_files import VERIFIER_DIRECTORY_NAME, list_verifier_problems
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.graph_diff import compare_graphs
+from fedcausal.evidence.explanation.published import decode_explanations
 from fedcausal.evidence.releases import describe_release, is_recomputable
 from fedcausal.evidence.verification.checks import MAX_LISTED_PROBLEM_COUNT, Check, build_check
 from fedcausal.evidence.verification.citations import check_citations
+from fedcausal.evidence.verification.explanation_checks import check_explanations
 from fedcausal.evidence.verification.fit_checks import check_fits
-from fedcausal.evidence.verification.plan_checks import check_plan
+from fedcausal.evidence.verification.plan_checks import start_plan_check
 from fedcausal.evidence.verification.recomputation import check_tests
 from fedcausal.evidence.verification.signature_checks import (
     check_cohorts,
@@ -100,8 +103,10 @@ def _conclude_checks(checks: list[Check], subject: str, has_trusted_keys: bool) 
         if has_trusted_keys
         else " It is unauthenticated, so anyone could have written it: pass --trusted-keys to check who did."
     )
-    # The replay's summary has the causes for which tests and signatures are unchecked.
-    unchecked = [c for c in checks if c.outcome != "passed" and c.name not in ("signatures", "tests")]
+    # The replay's summary has the causes for which tests, signatures and explanations are unchecked.
+    unchecked = [
+        c for c in checks if c.outcome != "passed" and c.name not in ("signatures", "tests", "explanations")
+    ]
     if unchecked:
         limits = "; ".join(check.summary for check in unchecked)
         return "incomplete", f"INCOMPLETE: nothing wrong was found, but {limits}.{advice}"
@@ -109,6 +114,13 @@ def _conclude_checks(checks: list[Check], subject: str, has_trusted_keys: bool) 
     if has_trusted_keys:
         return "verified", f"VERIFIED: {claim} what the sites and the cluster signed."
     return "consistent", f"CONSISTENT: {claim} the bundle's content.{advice}"
+
+
+def _run_step(name: str, step: Callable[[], Check]) -> Check:
+    try:
+        return step()
+    except FedcausalError as error:
+        return build_check(name, "", [str(error)])
 
 
 def _check_verifier(bundle_path: Path) -> Check:
@@ -192,20 +204,29 @@ class _Verifier:
         if cohort_check.outcome == "failed":
             # The method's code relies on a well-formed roster.
             return
-        steps: dict[str, Callable[[], Check]] = {"signatures": self._check_signatures}
-        if is_recomputable(self._roster):
-            steps["plan"] = self._check_plan
-        steps["tests"] = self._check_tests
+        yield _run_step("signatures", self._check_signatures)
+        steps: dict[str, Callable[[], Check]] = {"tests": self._check_tests}
         if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
         steps["replay"] = self._check_replay
         if self._bundle.list_members(layout.FIT_PREFIX):
             steps["fits"] = self._check_fits
-        for name, run_step in steps.items():
-            try:
-                yield run_step()
-            except FedcausalError as error:
-                yield build_check(name, "", [str(error)])
+        with ExitStack() as stack:
+            if is_recomputable(self._roster):
+                # It forks, so it starts before the other steps have threads.
+                plan_check = start_plan_check(
+                    self._roster, self._bodies, self._contents, self._withheld_sites, self._engines
+                )
+                self._wait_for_plan = stack.enter_context(plan_check)
+            checks = [_run_step(name, step) for name, step in steps.items()]
+            # Explanations rely on a well-formed graph.
+            if layout.EXPLANATIONS_NAME in self._bundle.manifest.digests and all(
+                c.outcome != "failed" for c in checks
+            ):
+                checks.append(_run_step("explanations", self._check_explanations))
+            if is_recomputable(self._roster):
+                yield _run_step("plan", self._check_plan)
+        yield from checks
 
     def check_graph_copy(self, path: Path) -> Check:
         is_same = path.read_bytes() == self._bundle.read_member(layout.GRAPH_NAME)
@@ -294,7 +315,17 @@ class _Verifier:
         return check
 
     def _check_plan(self) -> Check:
-        return check_plan(self._roster, self._bodies, self._contents, self._withheld_sites, self._engines)
+        return self._wait_for_plan()
+
+    def _check_explanations(self) -> Check:
+        if not is_recomputable(self._roster):
+            return Check(
+                "explanations",
+                "skipped",
+                "they are the cluster's word: only their own release recomputes them",
+            )
+        published = decode_explanations(self._bundle.read_member(layout.EXPLANATIONS_NAME))
+        return check_explanations(published, self._graph, self._roster, self._inspector, self._withheld_sites)
 
     def _check_tests(self) -> Check:
         if not is_recomputable(self._roster):

@@ -8,7 +8,7 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
-from itertools import compress, pairwise
+from itertools import accumulate, compress, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -202,13 +202,11 @@ class FeatureTables:
         if not self.marginals[name].zero_count:
             values[ZERO_CELL] = values[CELL_COUNT // 2]
         intervals = basis.curve_intervals if isinstance(feature, Curve) else basis.intervals
-        jump = max(float(np.ptp(values[codes])) for codes in intervals)
+        jump = float(_measure_ranges(values, intervals).max())
         max_mean = 0.0
         # Polynomials, too, can be constant on a few values. The score alone is monotone.
         if isinstance(feature, Spline) or (basis.has_ties and any(feature.loadings[1:])):
-            ranges = np.array(
-                [np.ptp(values[codes]) for codes in basis.intervals[: len(_INTERVAL_PROBABILITIES)]]
-            )
+            ranges = _measure_ranges(values, basis.intervals[: len(_INTERVAL_PROBABILITIES)])
             max_mean = sum_in_order(_INTERVAL_PROBABILITIES * ranges) * (1 - basis.probabilities[ZERO_CELL])
         return _quantize_values(name, values, basis.probabilities, jump, max_mean)
 
@@ -239,6 +237,15 @@ class FeatureTables:
         if name not in self._bases:
             self._bases[name] = _build_basis(self.marginals[name], self._count_noise)
         return self._bases[name]
+
+
+def _measure_ranges(values: Floats, intervals: Sequence[NDArray[np.intp]]) -> Floats:
+    """Return the range of `values` on each of `intervals`, none of which is empty."""
+    selected, starts = (
+        values[np.concatenate(intervals)],
+        list(accumulate(map(len, intervals[:-1]), initial=0)),
+    )
+    return np.maximum.reduceat(selected, starts) - np.minimum.reduceat(selected, starts)
 
 
 def uncenter_table(table: FeatureTable) -> FeatureTable:

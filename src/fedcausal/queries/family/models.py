@@ -1,5 +1,6 @@
 """The families of a query as one cohort can compute them. Nothing here reads a record."""
 
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -172,22 +173,32 @@ def _build_terms(family: Family, tables: FeatureTables, offset: float) -> list[M
     weights = family.term_weights or (1.0,) * len(family.terms)
     terms = [ModelTerm(0, (), 1 / MAX_INTEGER, 1.0, 1.0, coefficients[0] + offset, _INTERCEPT_WEIGHT)]
     time_indices = family.time_term_indices
+    # Terms repeat their features, and a consortium's explanations build some 10,000 models.
+    known = {
+        item: (
+            table := tables.get_table(item),
+            _estimate_observed_share(family, item, tables) if table else 0.0,
+        )
+        for item in set(itertools.chain.from_iterable(family.terms))
+    }
     for index, features in enumerate(family.terms, 1):
-        factors = tuple(table for feature in features if (table := tables.get_table(feature)))
-        if index in time_indices:
-            factors = tuple(map(uncenter_table, factors))
-        if len(factors) == len(features):
-            unit = math.prod(item.unit for item in factors) * (PRODUCT_DIVISOR if len(factors) == 2 else 1)
-            deviation, jump = (
-                math.prod(item.deviation for item in factors),
-                math.prod(item.jump for item in factors),
-            )
-            share = min(_estimate_observed_share(family, feature, tables) for feature in features)
+        factors, unit, deviation, jump, share = [], 1.0, 1.0, 1.0, math.inf
+        for feature in features:
+            table, own_share = known[feature]
+            if table is None:
+                break
+            factors.append(table := uncenter_table(table) if index in time_indices else table)
+            unit, deviation, jump = unit * table.unit, deviation * table.deviation, jump * table.jump
+            share = min(share, own_share)
+        else:
+            unit *= PRODUCT_DIVISOR if len(factors) == 2 else 1
             coefficient = (
                 coefficients[index] if abs(coefficients[index] * unit) >= _MIN_UNIT_COEFFICIENT else 0.0
             )
             terms.append(
-                ModelTerm(index, factors, unit, deviation, jump, coefficient, weights[index - 1], share)
+                ModelTerm(
+                    index, tuple(factors), unit, deviation, jump, coefficient, weights[index - 1], share
+                )
             )
     return terms
 
