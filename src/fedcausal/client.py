@@ -38,7 +38,7 @@ from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import remove_output, write_output
-from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
+from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey, encode_graph
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from fedcausal.protocol.study_names import check_study_name, get_selected_study
@@ -62,6 +62,8 @@ _WHOLE_GRAPH_TIMEOUT = 3600.0
 # A firewall may silently drop the idle connection of such a request. It is sent again after this delay,
 # which then doubles. A replica computes the response once for all copies.
 _RESEND_DELAY = 60.0
+# Seconds for which a download asks only for the bundle, before it also asks for the report.
+_SEQUENTIAL_DOWNLOAD_TIMEOUT = 1.5
 _PROBE_INTERVAL = 2.0
 _PROBE_TIMEOUT = 5.0
 
@@ -449,18 +451,38 @@ class Client:
         )
 
     def download_results(
-        self, search_id: str, output_directory: Path | str, with_verifier: bool = False
+        self,
+        search_id: str,
+        output_directory: Path | str,
+        with_verifier: bool = False,
+        on_progress: Callable[[str], None] = lambda text: None,
     ) -> Graph:
         """Write graph.json, report.html and evidence.zip, all of one search, even after an interruption.
 
         With `with_verifier`, also write the wheel and the requirements that computed the graph to verifier/.
+        graph.json is written at once, unless it would stand beside the bundle of an earlier download.
+        `on_progress` receives a line of text after each step.
         """
         from fedcausal.evidence.bundle import verifier_files
         from fedcausal.evidence.bundle.archive import check_replacement
 
         graph = self.get_graph(search_id)
-        evidence = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=graph.search_id)
-        report = self._call_slow(endpoints.GET_REPORT, None, search_id=graph.search_id)
+        if not graph.possibly_not_latest and not Path(output_directory, "evidence.zip").exists():
+            remove_output(Path(output_directory, "report.html"))
+            write_output(Path(output_directory, "graph.json"), encode_graph(graph.document))
+            on_progress("wrote graph.json")
+        on_progress("waiting for the explanations, the evidence and the report")
+        download = partial(self._call_slow, request=None, search_id=graph.search_id)
+        evidence_response = _run_in_background(partial(download, api.GET_EVIDENCE_BUNDLE))
+        # A small graph is faster in turn, because the replica then needs no second worker.
+        futures.wait([evidence_response], _SEQUENTIAL_DOWNLOAD_TIMEOUT)
+        if evidence_response.done():
+            evidence_response.result()
+        report_response = _run_in_background(partial(download, endpoints.GET_REPORT))
+        evidence = evidence_response.result()
+        on_progress(f"received evidence.zip ({len(evidence) / 1e6:.1f} MB)")
+        report = report_response.result()
+        on_progress(f"received report.html ({len(report) / 1e6:.1f} MB)")
         check_replacement(Path(output_directory, "evidence.zip"), evidence)
         # The bundle's copy, which conceals the same sites even if a steward's consent has just changed.
         with zipfile.ZipFile(io.BytesIO(evidence)) as bundle:
@@ -499,7 +521,9 @@ class Client:
         """
         connection, slow_ids = self._connection, set()
         is_whole_graph = endpoint.path in (endpoints.GET_REPORT.path, endpoints.GET_STABILITY.path)
-        timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph else _COMPUTE_TIMEOUT
+        # A bundle waits for the explanations.
+        is_bundle = endpoint.path == api.GET_EVIDENCE_BUNDLE.path
+        timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph or is_bundle else _COMPUTE_TIMEOUT
         send_request = partial(endpoint.call, connection, request, timeout, **path)
         route, started_at = connection.route, time.monotonic()
         resend_at = started_at + _RESEND_DELAY

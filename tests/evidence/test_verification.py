@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.evidence.bundle.archive import BundleReader
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.verification.trusted_keys import TrustedKey, read_trusted_keys
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.independence.segments import decode_segment, encode_segment
@@ -237,7 +238,9 @@ def test_removed_edge_and_changed_mark(search, path):
 
 def test_citations_are_checked_where_a_site_is_withheld(search, path):
     site = min(search.roster.sites, key=lambda site: len(site.variable_names))
-    first, second, *_ = [e for e in search.graph.edges if not {e.source, e.target} <= site.variable_names]
+    concealment = Concealment(search.roster, [site.name])
+    first, *others = [e for e in search.graph.edges if not {e.source, e.target} <= site.variable_names]
+    second = next(edge for edge in others if not concealment.covers_test(edge.weakest_test.key))
     changed = replace(second, weakest_test=replace(second.weakest_test, effect=0.9))
     edges = (changed, *(edge for edge in search.graph.edges if edge not in (first, second)))
     search.write_bundle(path, graph=replace(search.graph, edges=edges), withheld_sites=[site.name])

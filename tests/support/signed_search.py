@@ -85,10 +85,10 @@ class SignedSearch:
                 self.answers[key] = sign_answer(key, encode_arrays(arrays))
         return answers
 
-    def write_bundle(self, path, **changes):
+    def write_bundle(self, path, explanations=b"", **changes):
         """The manifest is computed and signed after `changes`, as a dishonest cluster would do it."""
         with path.open("wb") as file:
-            write_bundle(file, dataclasses.replace(self.content, **changes))
+            write_bundle(file, dataclasses.replace(self.content, **changes), explanations)
         return path
 
 

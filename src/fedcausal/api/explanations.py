@@ -2,12 +2,13 @@
 
 import msgspec
 
-from fedcausal.api.endpoints import Endpoint, Name
+from fedcausal.api.endpoints import Endpoint
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 
 class ExplanationsRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    study_name: str
-    search_id: Name
+    study_name: str = DEFAULT_STUDY
+    search_id: str = ""
 
 
 class ExplanationsStatus(msgspec.Struct, frozen=True):

@@ -66,6 +66,9 @@ class ProgressDisplay:
             # What follows a pause is shown again.
             self._shown_phases.clear()
 
+    def show_step(self, text: str) -> None:
+        self._show_text(text, is_new=True)
+
     def show_outage(self, error: Exception) -> None:
         text = "the search's state is unknown: the cluster is unavailable"
         self._show_text(f"{text} ({error})", is_new=text != self._shown_state)

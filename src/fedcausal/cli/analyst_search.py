@@ -63,7 +63,8 @@ def submit_search(
         print_line(f"Submitted search {status.search_id}", stderr=True)
         status = _wait_for_search(client, status.search_id)
     if output_directory:
-        client.download_results(status.search_id, output_directory)
+        with ProgressDisplay() as display:
+            client.download_results(status.search_id, output_directory, on_progress=display.show_step)
     _print_status(status, as_json)
 
 

@@ -179,9 +179,12 @@ def reference_command(
         (output_directory / name).unlink(missing_ok=True)
     write_output(output_directory / "graph.json", encode_graph(graph))
     if report:
+        from fedcausal.runtime.cores import count_usable_cores
         from fedcausal.web.report import render_report
 
-        page = render_report(graph, result.inspector.roster, result.inspector)
+        page = render_report(
+            graph, result.inspector.roster, result.inspector, process_count=threads or count_usable_cores()
+        )
         write_output(output_directory / "report.html", page.encode())
     _print_summary(graph, study_directory, output_directory)
     _warn_about_seed(seed)
@@ -308,7 +311,7 @@ def _run_study(
         with faults:
             status = search.wait_for_graph(display.show_status)
             _fit_effects(search, effect_requests)
-        graph = search.download_results(output_directory)
+        graph = search.download_results(output_directory, display.show_step)
     print_table(
         ["phase", "seconds"], ((name, f"{t:.2f}") for name, t in status.progress.phase_seconds.items())
     )

@@ -1,6 +1,6 @@
 """Defines a complete copy of a published search, for both `cluster archive` and the replicas."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from fedcausal.api.endpoints import SearchStatus
@@ -16,9 +16,12 @@ from fedcausal.protocol.encoding import compute_digest
 
 
 def compute_evidence_digest(bundle_path: Path) -> str:
-    """Hash the manifest's digests of the graph and its inputs. keys.json can gain signatures later."""
     with BundleReader(bundle_path) as bundle:
-        digests = bundle.manifest.digests
+        return combine_evidence_digests(bundle.manifest.digests)
+
+
+def combine_evidence_digests(digests: Mapping[str, str]) -> str:
+    """Hash the manifest's digests of the graph and its inputs. keys.json can gain signatures later."""
     names = sorted(
         name
         for name in digests

@@ -161,7 +161,7 @@ def measure_removed_effects(
     contrasts = slice(1, 1 + projection.units.shape[1])
     columns = projection.columns[:, :, contrasts]
     gram = columns.mT @ mean_products @ columns
-    inverses = np.linalg.pinv(gram, np.finfo(float).eps * gram.shape[1], hermitian=True)
+    inverses = np.asarray(np.linalg.pinv(gram, np.finfo(float).eps * gram.shape[1], hermitian=True))
     direct = _apply_matrices(inverses, columns.mT @ (mean_products @ curve))
     remainder = curve - _apply_matrices(columns, direct)
     squares = (remainder @ mean_products * remainder).sum(axis=1, keepdims=True).clip(0)

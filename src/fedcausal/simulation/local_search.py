@@ -70,8 +70,12 @@ class LocalSearch:
     def request_effects(self, request: EffectRequest) -> list[Effect]:
         return self._call_cluster(lambda: self._client.request_effects(request, SEARCH_ID))
 
-    def download_results(self, output_directory: Path) -> GraphDocument:
-        return self._call_cluster(lambda: self._client.download_results(SEARCH_ID, output_directory)).document
+    def download_results(
+        self, output_directory: Path, on_progress: Callable[[str], None] = lambda text: None
+    ) -> GraphDocument:
+        return self._call_cluster(
+            lambda: self._client.download_results(SEARCH_ID, output_directory, on_progress=on_progress)
+        ).document
 
     def _call_cluster(self, send_request: Callable[[], T]) -> T:
         while True:

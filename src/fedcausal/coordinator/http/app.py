@@ -16,6 +16,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import (
     admin_routes,
     audit_routes,
+    bundle_routes,
     explanation_routes,
     fit_routes,
     graph_routes,
@@ -64,6 +65,7 @@ def create_app(node: Node) -> Starlette:
         study_routes.router,
         admin_routes.router,
         audit_routes.router,
+        bundle_routes.router,
         explanation_routes.router,
         session_routes.router,
         rollback_routes.router,

@@ -1,12 +1,10 @@
 """Deletes a published search only if the caller shows that it holds a complete copy."""
 
-from pathlib import Path
-
 import msgspec
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
-from fedcausal.coordinator.http.graph_routes import write_temporary_bundle
+from fedcausal.coordinator.evidence_copy import combine_evidence_digests, list_exclusive_rosters
+from fedcausal.coordinator.http.bundle_routes import compute_member_digests
 from fedcausal.coordinator.http.routing import Context
 from fedcausal.coordinator.state.commands.searches import DeleteSearch, check_deletable
 from fedcausal.coordinator.workers import messages
@@ -47,12 +45,11 @@ async def _check_copy(context: Context, request: api.DeletionRequest, evidence: 
             f"search {graph.search_id!r} is published, so its deletion needs the evidence_digest of a "
             "complete bundle; use `fedcausal cluster archive` of the cluster's release"
         )
-    async with write_temporary_bundle(context, graph) as file:
-        if compute_evidence_digest(Path(file.name)) != request.evidence_digest:
-            raise InputError(
-                f"evidence_digest is not that of the complete bundle of search {graph.search_id!r}; "
-                "archive the search to another directory"
-            )
+    if combine_evidence_digests(await compute_member_digests(context, graph)) != request.evidence_digest:
+        raise InputError(
+            f"evidence_digest is not that of the complete bundle of search {graph.search_id!r}; "
+            "archive the search to another directory"
+        )
     for version, view in views.items():
         task = messages.ListTests(view, api.TestPageRequest(limit=1))
         content = await context.node.services.run_read_task(task, api.MAX_TEST_KEY_COUNT)

@@ -1,5 +1,6 @@
 """Makes a download wait until the leader has stored the graph's explanations."""
 
+import math
 from collections.abc import Awaitable, Callable
 
 import httpx
@@ -17,7 +18,7 @@ from fedcausal.protocol.errors import UnavailableError
 router = Router()
 
 # The leader responds after this many seconds at the latest, and the follower asks again.
-_POLL_TIMEOUT = 2.0
+_POLL_TIMEOUT = 1.0
 _RESPONSE_TIMEOUT = 6.0
 
 
@@ -32,21 +33,28 @@ async def request_explanations(context: Context, request: ExplanationsRequest) -
 
 
 async def resolve_explained_graph(
-    context: Context, resolve_graph: Callable[[Context], Awaitable[GraphReference]]
-) -> GraphReference:
-    """Return the graph with its `explanations_digest`. It is empty if the leader cannot compute them."""
-    node, graph = context.node, await resolve_graph(context)
+    context: Context,
+    resolve_graph: Callable[[Context], Awaitable[GraphReference]],
+    max_poll_count: float = math.inf,
+) -> tuple[GraphReference, bool]:
+    """Return the graph with its `explanations_digest`, and whether the leader is still computing them.
+
+    The digest is also empty if the leader cannot compute them.
+    """
+    node, graph, poll_count = context.node, await resolve_graph(context), 0
     if not context.has_quorum:
-        return graph
+        return graph, False
     # The wait must not switch to another graph if 'latest' changes.
     context.path["search_id"] = graph.search_id
     is_available = is_recomputable(await node.store.read_roster(graph.roster_version))
     while not (digest := await find_readable_digest(node.store, graph)) and is_available:
+        if (poll_count := poll_count + 1) > max_poll_count:
+            return graph, True
         is_available = await _ask_leader(node, graph.search_id)
         await context.confirm_quorum()
         # A steward may have withheld the evidence meanwhile.
         graph = await resolve_graph(context)
-    return replace(graph, explanations_digest=digest)
+    return replace(graph, explanations_digest=digest), False
 
 
 async def _ask_leader(node: Node, search_id: str) -> bool:

@@ -1,16 +1,11 @@
 """The endpoints for published graphs. Without a quorum, only the last official graph itself is served."""
 
 import asyncio
-import os
-import tempfile
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager
 from functools import partial
-from typing import IO
 
 import msgspec
 from msgspec.structs import replace
-from starlette.responses import Response, StreamingResponse
+from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.consent import conceal_graph
@@ -19,10 +14,8 @@ from fedcausal.coordinator.http.routing import Consistency, Context, Priority, R
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
-from fedcausal.evidence.bundle.archive import FIRST_SIGNED_TEST_CODE_VERSION, CohortKey, Signing
 from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
-from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.protocol.roster import Roster
 from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.web import endpoints
@@ -31,8 +24,6 @@ from fedcausal.web.evidence_sections import create_effect_groups
 from fedcausal.web.variable_table import create_variable_table
 
 router = Router()
-
-_CHUNK_BYTES = 1 << 20
 
 
 @router.serve(api.GET_GRAPH, Consistency.PREFER_QUORUM)
@@ -102,14 +93,15 @@ async def get_stability(context: Context) -> bytes:
 
 @router.serve(endpoints.GET_REPORT, Consistency.PREFER_QUORUM)
 async def get_report(context: Context) -> Response:
-    task = messages.PresentGraph(await resolve_explained_graph(context, resolve_graph), "report")
+    graph, _ = await resolve_explained_graph(context, resolve_graph)
+    task = messages.PresentGraph(graph, "report")
     content = await context.node.services.present_graph(task)
-    return Response(content, headers=_build_download_headers("report.html"), media_type="text/html")
+    return Response(content, headers=build_download_headers("report.html"), media_type="text/html")
 
 
 @router.serve(endpoints.GET_DOSSIER, Consistency.QUORUM)
 async def get_dossier(context: Context, pair: api.PairRequest) -> Response:
-    headers = _build_download_headers("dossier.html")
+    headers = build_download_headers("dossier.html")
     return Response(await _render_dossier(context, pair), headers=headers, media_type="text/html")
 
 
@@ -139,55 +131,7 @@ async def compare_graphs(context: Context, request: endpoints.DiffRequest) -> by
     return await context.node.services.present_graph(task)
 
 
-@router.serve(api.GET_EVIDENCE_BUNDLE, Consistency.QUORUM)
-async def get_evidence_bundle(context: Context) -> Response:
-    graph = await resolve_explained_graph(context, resolve_graph)
-    await context.node.require_current_bundle_key()
-    async with write_temporary_bundle(context, graph) as output:
-        # The file is unlinked now and freed when the response ends, however it ends.
-        file = os.fdopen(os.dup(output.fileno()), "rb")
-    headers = _build_download_headers("evidence.zip") | {
-        "Content-Length": str(os.fstat(file.fileno()).st_size)
-    }
-    return StreamingResponse(_read_chunks(file), headers=headers, media_type="application/zip")
-
-
-@router.serve(api.GET_VERIFIER_FILE, Consistency.QUORUM)
-async def get_verifier_file(context: Context) -> Response:
-    graph, name = await resolve_graph(context), context.path["file_name"]
-    if (digest := dict(graph.verifier).get(name)) is None:
-        raise NotFoundError(f"the verifier of search {graph.search_id!r} has no file {name!r}")
-    content = await context.node.store.log.read_segment(digest)
-    return Response(content, headers=_build_download_headers(name), media_type="application/octet-stream")
-
-
-@asynccontextmanager
-async def write_temporary_bundle(
-    context: Context, graph: messages.GraphReference
-) -> AsyncIterator[IO[bytes]]:
-    keys, withheld_sites, answer_segments = [], list(graph.roster.withheld_sites), []
-    roster, signing = await context.node.store.read_roster(graph.roster_version), None
-    if roster.test_code_version >= FIRST_SIGNED_TEST_CODE_VERSION and context.state.bundle_key:
-        signing = Signing(context.state.bundle_key, graph.search_id, graph.published_at)
-    for name, cohort_id in collect_cohorts(roster):
-        cohort = context.state.sites[name].cohorts[cohort_id]
-        keys.append(CohortKey(name, cohort_id, cohort.public_key, cohort.signature if signing else b""))
-        if name not in withheld_sites:
-            answer_segments += cohort.answer_segments
-    context.node.export_directory.mkdir(exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=context.node.export_directory) as output:
-        task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, output.name, signing)
-        await context.node.services.run_export_task(task)
-        yield output
-
-
-def _read_chunks(file: IO[bytes]) -> Iterator[bytes]:
-    with file:
-        while chunk := file.read(_CHUNK_BYTES):
-            yield chunk
-
-
-def _build_download_headers(file_name: str) -> dict[str, str]:
+def build_download_headers(file_name: str) -> dict[str, str]:
     return {"Content-Disposition": f'attachment; filename="{file_name}"', "Cache-Control": "no-store"}
 
 

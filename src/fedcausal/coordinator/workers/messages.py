@@ -164,6 +164,8 @@ class CompareGraphs(Message, frozen=True):
 
 
 class WriteBundle(Message, frozen=True):
+    """The result is the `UnfinishedBundle` at `output_path`."""
+
     graph: GraphReference
     keys: list[CohortKey]
     # Of the roster's sites and the plan's contributors.

@@ -20,7 +20,7 @@ from fedcausal.effects.fit import advance_fit, read_answers
 from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.effects.planning import prepare_fits
 from fedcausal.evidence.bundle.answer_selection import select_answers
-from fedcausal.evidence.bundle.archive import BundleContent, write_bundle
+from fedcausal.evidence.bundle.archive import BundleContent, UnfinishedBundle, start_bundle
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.description.summaries import describe_variables
@@ -128,7 +128,7 @@ class TaskRunner:
                 rosters = self._read_roster(base.roster), self._read_roster(graph.roster)
                 return msgspec.json.encode(compare_graphs(*graphs, *rosters))
             case messages.WriteBundle():
-                self._write_bundle(task)
+                return msgspec.json.encode(self._write_bundle(task))
         return b""
 
     def _run_search(self, task: messages.RunSearch) -> GraphDocument:
@@ -223,7 +223,7 @@ class TaskRunner:
             self._thread_count,
         ).encode()
 
-    def _write_bundle(self, task: messages.WriteBundle) -> None:
+    def _write_bundle(self, task: messages.WriteBundle) -> UnfinishedBundle:
         answer_segments = self._channel.read_segments(task.answer_segments)
         answers = (item for segment in answer_segments for item in decode_answer_segment(segment).values())
         roster = self._read_roster(task.graph.roster)
@@ -252,12 +252,9 @@ class TaskRunner:
             plan_contents=self._channel.read_segments(plan_digests),
             fits=fits,
             verifier=dict(task.graph.verifier),
-            explanations=self._channel.read_segment(digest)
-            if (digest := task.graph.explanations_digest)
-            else b"",
         )
         with open(task.output_path, "wb") as file:
-            write_bundle(file, content)
+            return start_bundle(file, content)
 
     def _get_graph_inspector(self, graph: messages.GraphReference) -> Inspector:
         """Return an inspector with exactly the tests of the graph's bundle, whatever was read before."""

@@ -102,14 +102,10 @@ class BundleContent:
     # The finished fits that apply to the roster and have no withheld site. `answers` has theirs too.
     fits: Sequence[Fit] = ()
     verifier: dict[str, str] = field(default_factory=dict)
-    # The encoded `PublishedExplanations`, which conceal `withheld_sites`. Empty for none.
-    explanations: bytes = b""
 
     @property
     def format_version(self) -> int:
         """The release that recomputes test code version 1 reads only format 1, which conceals nothing."""
-        if self.explanations:
-            return BUNDLE_FORMAT_VERSION
         if self.roster.plan:
             return 4
         if self.signing:
@@ -117,30 +113,65 @@ class BundleContent:
         return 1 if self.roster.test_code_version == 1 and not self.withheld_sites else 2
 
 
-def write_bundle(file: IO[bytes], content: BundleContent) -> None:
-    """Stream the bundle to `file`, which need not be seekable. Equal content gives equal bytes."""
-    digests, signing = {}, content.signing
-    with zipfile.ZipFile(file, "w") as archive:
-        for name, member in _generate_members(content):
-            _write_member(archive, name, member)
-            digests[name] = compute_digest(member)
-        manifest = Manifest(
-            format_version=content.format_version,
-            roster_version=content.roster.version,
-            withheld_sites=tuple(sorted(content.withheld_sites)),
-            digests=digests,
-            irregular_names=content.irregular_names,
-            verifier=dict(sorted(content.verifier.items())),
-            origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement)
-            if signing
-            else None,
-        )
-        encoded = msgspec.json.format(msgspec.json.encode(manifest))
-        _write_member(archive, MANIFEST_NAME, encoded)
-        if signing:
-            from fedcausal.api.bundle_signing import sign_manifest
+class UnfinishedBundle(msgspec.Struct, frozen=True):
+    """A ZIP archive without its explanations and its manifest."""
 
-            _write_member(archive, SIGNATURE_NAME, sign_manifest(signing.key, encoded))
+    manifest: Manifest
+    # `finish_bundle` leaves this many leading bytes as they are.
+    byte_count: int
+
+
+def write_bundle(file: IO[bytes], content: BundleContent, explanations: bytes = b"") -> None:
+    """Stream the bundle to `file`, which need not be seekable. Equal content gives equal bytes.
+
+    `explanations` are encoded `PublishedExplanations`, which must conceal `content.withheld_sites`.
+    """
+    with zipfile.ZipFile(file, "w") as archive:
+        _write_last_members(archive, _write_first_members(archive, content), explanations, content.signing)
+
+
+def start_bundle(file: IO[bytes], content: BundleContent) -> UnfinishedBundle:
+    """With `finish_bundle`, it writes the bytes of `write_bundle` to a seekable `file`."""
+    with zipfile.ZipFile(file, "w") as archive:
+        return UnfinishedBundle(_write_first_members(archive, content), file.tell())
+
+
+def finish_bundle(
+    file: IO[bytes], bundle: UnfinishedBundle, explanations: bytes, signing: Signing | None
+) -> None:
+    with zipfile.ZipFile(file, "a") as archive:
+        _write_last_members(archive, bundle.manifest, explanations, signing)
+
+
+def _write_first_members(archive: zipfile.ZipFile, content: BundleContent) -> Manifest:
+    digests, signing = {}, content.signing
+    for name, member in _generate_members(content):
+        _write_member(archive, name, member)
+        digests[name] = compute_digest(member)
+    return Manifest(
+        format_version=content.format_version,
+        roster_version=content.roster.version,
+        withheld_sites=tuple(sorted(content.withheld_sites)),
+        digests=digests,
+        irregular_names=content.irregular_names,
+        verifier=dict(sorted(content.verifier.items())),
+        origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement) if signing else None,
+    )
+
+
+def _write_last_members(
+    archive: zipfile.ZipFile, manifest: Manifest, explanations: bytes, signing: Signing | None
+) -> None:
+    if explanations:
+        _write_member(archive, EXPLANATIONS_NAME, explanations)
+        digests = {**manifest.digests, EXPLANATIONS_NAME: compute_digest(explanations)}
+        manifest = msgspec.structs.replace(manifest, format_version=BUNDLE_FORMAT_VERSION, digests=digests)
+    encoded = msgspec.json.format(msgspec.json.encode(manifest))
+    _write_member(archive, MANIFEST_NAME, encoded)
+    if signing:
+        from fedcausal.api.bundle_signing import sign_manifest
+
+        _write_member(archive, SIGNATURE_NAME, sign_manifest(signing.key, encoded))
 
 
 def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:
@@ -164,8 +195,6 @@ def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | mem
         yield f"{FIT_PREFIX}{index:06d}.json", encode_fit(fit)
     for index, segment in enumerate(content.test_segments):
         yield f"{TEST_PREFIX}{index:06d}.msgpack", _remove_covered_tests(segment, concealment)
-    if content.explanations:
-        yield EXPLANATIONS_NAME, content.explanations
 
 
 def _remove_covered_tests(segment: bytes | memoryview, concealment: Concealment) -> bytes | memoryview:

@@ -60,6 +60,8 @@ def compute_explanations(
 
     if (process_count := min(process_count, len(batches) // _MIN_BATCHES_PER_PROCESS)) > 1:
         explainer.load_inputs()
+        # This loads the kernels once for all processes.
+        explain_batch([batches[0][0], batches[-1][-1]])
     with ForkedMap(explain_batch, batches, process_count) as explaining:
         pairs = [pair for batch in explaining.collect_results() for pair in batch]
     return PublishedExplanations(EXPLANATIONS_FORMAT_VERSION, pairs)

@@ -38,9 +38,8 @@ def check_explanations(
         problems.append("the bundle explains other pairs than those of its graph")
     for actual, recomputed in () if problems else zip(published.pairs, expected.pairs, strict=True):
         if field := _find_differing_field(actual, recomputed, _POOLED_FIELDS if withheld_sites else ()):
-            problems.append(
-                f"the explanation of {join_names([actual.x, actual.y])} differs from its recomputation in {field!r}"
-            )
+            names = join_names([actual.x, actual.y])
+            problems.append(f"the explanation of {names} differs from its recomputation in {field!r}")
     summary = (
         f"{format_count(len(expected.pairs), 'explanation')} with their effects, recomputed, are the same"
     )

@@ -1,0 +1,166 @@
+"""The leader explains a graph once, and every replica serves the result under the current consent."""
+
+import asyncio
+import io
+import zipfile
+from threading import Event
+
+import pytest
+
+from fedcausal.api import endpoints as api
+from fedcausal.client import Client, _run_in_background
+from fedcausal.coordinator import consent, explanations
+from fedcausal.coordinator.state import records
+from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers.pool import WorkerPool
+from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
+from fedcausal.evidence.explanation.published import decode_explanations
+from fedcausal.web import endpoints
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), DICTIONARY, replica_count=3) as running_cluster:
+        yield running_cluster
+
+
+class TaskLog:
+    """Records the workers' tasks. `ExplainGraph` waits for `may_explain`, and then raises `error`."""
+
+    def __init__(self):
+        self.tasks, self.may_explain, self.error = [], Event(), None
+        self.may_explain.set()
+
+    def count_tasks(self, task_type, search_id):
+        return sum(isinstance(task, task_type) and task.graph.search_id == search_id for task in self.tasks)
+
+
+@pytest.fixture(autouse=True)
+def log(monkeypatch):
+    log, run_task = TaskLog(), WorkerPool.run_task
+
+    async def record_task(pool, task, *arguments, **options):
+        log.tasks.append(task)
+        if isinstance(task, messages.ExplainGraph):
+            await asyncio.to_thread(log.may_explain.wait, TIMEOUT)
+            if log.error:
+                raise log.error
+        return await run_task(pool, task, *arguments, **options)
+
+    monkeypatch.setattr(WorkerPool, "run_task", record_task)
+    monkeypatch.setattr(explanations, "_BACKGROUND_DELAY", 3600)
+    yield log
+    log.may_explain.set()
+
+
+@pytest.fixture
+def site(create_site):
+    return create_site().start()
+
+
+@pytest.fixture
+def search_id(cluster, site):
+    cluster.wait_for_state(search_id := cluster.submit_search(max_depth=0), "published")
+    return search_id
+
+
+def connect_to_follower(cluster):
+    return cluster.connect_to(min(cluster.nodes.keys() - {cluster.find_leader_id()}), retry_timeout=TIMEOUT)
+
+
+def download_bundle(connection, search_id):
+    return api.GET_EVIDENCE_BUNDLE.call(connection, timeout=TIMEOUT, search_id=search_id)
+
+
+def read_explanations(bundle):
+    with zipfile.ZipFile(io.BytesIO(bundle)) as archive:
+        return [
+            pair.read_explanation() for pair in decode_explanations(archive.read(EXPLANATIONS_NAME)).pairs
+        ]
+
+
+def explain_pair(connection, search_id, explanation):
+    request = api.PairRequest(explanation.y, explanation.x)
+    return endpoints.EXPLAIN_PAIR.call(connection, request, TIMEOUT, search_id=search_id)
+
+
+def list_entries(cluster, search_id):
+    return cluster.nodes[cluster.find_leader_id()].store.state.searches[search_id].publication.explanations
+
+
+def test_followers_serve_the_leaders_explanations_under_the_current_consent(cluster, site, search_id, log):
+    follower = connect_to_follower(cluster)
+    bundle = download_bundle(follower, search_id)
+    explanation = next(entry for entry in read_explanations(bundle) if entry.effects)
+    for connection in map(cluster.connect_to, cluster.nodes):
+        assert explain_pair(connection, search_id, explanation) == explanation
+    assert download_bundle(cluster.connect_to(cluster.find_leader_id()), search_id) == bundle
+    endpoints.GET_REPORT.call(follower, timeout=TIMEOUT, search_id=search_id)
+    assert log.count_tasks(messages.ExplainGraph, search_id) == 1
+    assert log.count_tasks(messages.ExplainPair, search_id) == 0
+
+    site.send_offer(allows_evidence_bundles=False)
+    for entry in (
+        explain_pair(follower, search_id, explanation),
+        *read_explanations(download_bundle(follower, search_id)),
+    ):
+        assert not entry.effects and all(test.summary.effect is None for test in entry.tests)
+    site.send_offer()
+    assert download_bundle(follower, search_id) == bundle
+    assert log.count_tasks(messages.ExplainGraph, search_id) == 2
+
+
+def test_earlier_releases_explanations_are_concealed_when_a_steward_withholds(
+    cluster, site, search_id, monkeypatch
+):
+    download_bundle(cluster.analyst, search_id)
+    for module in (records, consent):
+        monkeypatch.setattr(module, "TEST_CODE_VERSION", records.TEST_CODE_VERSION + 1)
+    node = cluster.nodes[cluster.find_leader_id()]
+    graph = node.services.build_graph_reference(node.store.state.searches[search_id], False)
+    assert cluster.run_coroutine(consent.conceal_graph(node.store, graph)).explanations_digest
+    site.send_offer(allows_evidence_bundles=False)
+    assert not cluster.run_coroutine(consent.conceal_graph(node.store, graph)).explanations_digest
+
+
+def test_graph_that_nobody_downloads_is_explained_and_a_lost_copy_again(cluster, search_id, monkeypatch):
+    monkeypatch.setattr(explanations, "_BACKGROUND_DELAY", 0)
+    [entry] = wait_until(lambda: list_entries(cluster, search_id))
+    leader = cluster.nodes[cluster.find_leader_id()]
+    cluster.run_coroutine(leader.store.log.ensure_on_all_replicas([entry.digest]))
+    expected = download_bundle(cluster.analyst, search_id)
+    paths = [
+        cluster.run_coroutine(node.store.log.get_segment_path(entry.digest))
+        for node in cluster.nodes.values()
+    ]
+    for path in paths:
+        path.unlink()
+    assert download_bundle(connect_to_follower(cluster), search_id) == expected
+
+
+def test_graph_and_most_of_the_bundle_arrive_before_the_explanations(cluster, search_id, log, tmp_path):
+    log.may_explain.clear()
+    url = cluster.analyst.url + api.GET_EVIDENCE_BUNDLE.path.format(search_id=search_id)
+    headers = {"Authorization": f"Bearer {cluster.analyst.credential.token}"}
+    with (
+        Client(cluster.analyst.credential) as client,
+        cluster.http.stream("GET", url, headers=headers) as response,
+    ):
+        download = _run_in_background(lambda: client.download_results(search_id, tmp_path))
+        wait_until((tmp_path / "graph.json").exists)
+        graph_content, chunks = (tmp_path / "graph.json").read_bytes(), response.iter_bytes()
+        first_chunk = next(chunks)
+        assert not list_entries(cluster, search_id)
+        log.may_explain.set()
+        download.result(TIMEOUT)
+        assert b"".join([first_chunk, *chunks]) == download_bundle(cluster.analyst, search_id)
+    assert (tmp_path / "graph.json").read_bytes() == graph_content
+    assert read_explanations((tmp_path / "evidence.zip").read_bytes())
+
+
+def test_bundle_is_served_if_the_explanations_cannot_be_computed(cluster, search_id, log):
+    log.error = messages.WorkerCrashedError("had an internal error")
+    with zipfile.ZipFile(io.BytesIO(download_bundle(connect_to_follower(cluster), search_id))) as archive:
+        assert "graph.json" in archive.namelist() and EXPLANATIONS_NAME not in archive.namelist()
