@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import logging
 import zipfile
 from threading import Event
 
@@ -125,7 +126,12 @@ def test_earlier_releases_explanations_are_concealed_when_a_steward_withholds(
     assert not cluster.run_coroutine(consent.conceal_graph(node.store, graph)).explanations_digest
 
 
-def test_graph_that_nobody_downloads_is_explained_and_a_lost_copy_again(cluster, search_id, monkeypatch):
+def test_graph_that_nobody_downloads_is_explained_and_a_lost_copy_again(
+    cluster, search_id, monkeypatch, caplog
+):
+    # Each replica reports the loss.
+    caplog.set_level(logging.CRITICAL, "fedcausal.replication.segments")
+    caplog.handler.setLevel(logging.NOTSET)
     monkeypatch.setattr(explanations, "_BACKGROUND_DELAY", 0)
     [entry] = wait_until(lambda: list_entries(cluster, search_id))
     leader = cluster.nodes[cluster.find_leader_id()]

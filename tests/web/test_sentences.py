@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from fedcausal.evidence.explanation import publication
 from fedcausal.evidence.explanation.explainer import PairExplainer
-from fedcausal.web import report
 from testbed.graph_documents import build_document, build_edge
 from tests.support.browser import open_page, pick_variables
 from tests.support.offline_files import write_dossier, write_report
@@ -41,7 +41,7 @@ def test_right_to_left_name_keeps_the_order_of_its_parts(browser, tmp_path, monk
     explanation = PairExplainer(document, None).explain_pair(name, "age")
     with open_page(browser, write_dossier(tmp_path, document, explanation)) as page:
         check_numerator_is_read_first(page)
-    monkeypatch.setattr(report, "_MAX_EXPLAINED_SEPARATION_COUNT", 0)
+    monkeypatch.setattr(publication, "_MAX_EXPLAINED_SEPARATION_COUNT", 0)
     with open_page(browser, write_report(tmp_path, document)) as page:
         expect(page.locator(".statistics")).to_be_visible()
         check_numerator_is_read_first(page)
@@ -54,7 +54,7 @@ def test_right_to_left_name_keeps_the_order_of_its_parts(browser, tmp_path, monk
 @pytest.mark.parametrize("explained_count", [0, 1])
 @pytest.mark.parametrize("bound", [0.015526, 0.0151, 0.016])
 def test_upper_bound_is_never_rounded_down(browser, tmp_path, monkeypatch, explained_count, bound):
-    monkeypatch.setattr(report, "_MAX_EXPLAINED_SEPARATION_COUNT", explained_count)
+    monkeypatch.setattr(publication, "_MAX_EXPLAINED_SEPARATION_COUNT", explained_count)
     document = build_document([], extra_variables=["a", "b"])
     document = replace(document, separated=(replace(document.separated[0], effect_upper=bound),))
     with open_page(browser, write_report(tmp_path, document)) as page:
