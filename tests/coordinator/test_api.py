@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedcausal.api import audit, population_endpoints, sign_in, study_endpoints, webhooks
+from fedcausal.api import audit, explanations, population_endpoints, sign_in, study_endpoints, webhooks
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
@@ -21,7 +21,16 @@ from testbed.scripted_site import DICTIONARY
 
 ENDPOINTS = [
     value
-    for module in (api, audit, endpoints, population_endpoints, sign_in, study_endpoints, webhooks)
+    for module in (
+        api,
+        audit,
+        endpoints,
+        explanations,
+        population_endpoints,
+        sign_in,
+        study_endpoints,
+        webhooks,
+    )
     for value in vars(module).values()
     if isinstance(value, api.Endpoint)
 ]

@@ -4,6 +4,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from fedcausal.evidence.explanation import publication
 from fedcausal.evidence.noise_free import mark_noise_free
 from fedcausal.export.layout.geometry import HUB_DEGREE
 from fedcausal.protocol.graph_document import MarkReason, TestKey, TestSummary
@@ -97,7 +98,8 @@ def test_large_graph_opens_a_neighbourhood(browser, tmp_path):
         expect(page.locator(".panel")).to_contain_text("Without the privacy noise")
 
 
-def test_every_edge_of_a_large_report_has_its_own_dossier(browser, tmp_path):
+def test_every_edge_of_a_large_report_has_its_own_dossier(browser, tmp_path, monkeypatch):
+    monkeypatch.setattr(publication, "_MAX_COMPLETE_EDGE_COUNT", 500)
     names = [f"v{index:03d}" for index in range(180)]
     edges = [build_edge(x, "-->", y) for gap in (1, 2, 3) for x, y in zip(names, names[gap:], strict=False)]
     with open_page(browser, write_report(tmp_path, build_document(edges))) as page:
