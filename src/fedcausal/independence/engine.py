@@ -2,7 +2,6 @@
 
 import copy
 from collections.abc import Collection, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from functools import cached_property
 from itertools import compress
@@ -48,6 +47,7 @@ from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import Method, TestBatch
 from fedcausal.queries.profile.answer import decode_profiles
 from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.runtime.forked_processes import ForkSafeThreadPool
 
 
 class TestEngine:
@@ -65,7 +65,7 @@ class TestEngine:
         self.roster, self._source = roster, source
         self.thread_count = thread_count or count_usable_cores()
         # Its threads end when the engine is garbage-collected.
-        self.pool = ThreadPoolExecutor(self.thread_count, "test-engine")
+        self.pool = ForkSafeThreadPool(self.thread_count, "test-engine")
         self.strata = select_strata(roster)
         keys = [
             AnswerKey(stratum.site_name, stratum.cohort.cohort_id, query)

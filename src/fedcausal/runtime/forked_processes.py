@@ -8,7 +8,7 @@ import sys
 import threading
 import warnings
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ProcessPoolExecutor, wait
+from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import suppress
 from multiprocessing.process import BaseProcess
@@ -24,12 +24,27 @@ _POLL_INTERVAL = 0.5
 _child_task: tuple[Callable[[Any], Any], Sequence[Any]]
 
 
+class ForkSafeThreadPool(ThreadPoolExecutor):
+    """A fork copies no thread, so in a forked process each task runs in the thread that submits it."""
+
+    def __init__(self, thread_count: int, name: str) -> None:
+        super().__init__(thread_count, name)
+        self._process_id = os.getpid()
+
+    def submit(self, function: Callable[..., ResultT], /, *arguments: Any, **options: Any) -> Future[ResultT]:
+        if os.getpid() == self._process_id:
+            return super().submit(function, *arguments, **options)
+        future: Future[ResultT] = Future()
+        future.set_result(function(*arguments, **options))
+        return future
+
+
 class ForkedMap(Generic[ItemT, ResultT]):
     """A context manager that computes `function` of each item, while the caller is free to do other work.
 
-    `function` must be pure, and must use neither a thread pool nor a connection of the caller. Only its
-    results are pickled. The caller computes any item that no child completes, so a lost child costs only
-    time, and an error is raised in the caller.
+    `function` must be pure, and must use no connection of the caller, and no thread pool of it other than a
+    `ForkSafeThreadPool`. Only its results are pickled. The caller computes any item that no child completes,
+    so a lost child costs only time, and an error is raised in the caller.
     """
 
     def __init__(

@@ -272,7 +272,9 @@ class TaskRunner:
             roster = self._read_roster(view)
             source = ReplicaAnswerSource(self._channel, roster)
             decided_tests = DecidedTests(commit_segment=_refuse_segment)
-            cached = _CachedRoster(Inspector(roster, source, decided_tests, self._thread_count), [])
+            cached = _CachedRoster(
+                Inspector(roster, source, decided_tests, self._thread_count, cache=self._engines), []
+            )
         self._rosters[view.digest + key_suffix] = cached
         if len(self._rosters) > _CACHED_ROSTER_COUNT:
             self._rosters.popitem(last=False)
