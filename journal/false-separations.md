@@ -115,7 +115,21 @@ In 20 draws each, the bound of a cancelled effect of 0.34 was 0.34 or 0.35, and 
 A derived variable had a bound of 0 with every earlier variable, also with its own effect when the order was wrong. It is now tested as a cause of that variable.
 
 On seeds from 301, 10 of 397 separated true edges exceed their bound, where release 0.8.0 had 30 of 382 on other seeds. In 7 of the 10, the effect has a hidden cause, and the benchmark's true effect is that given it.
-No set of observed variables shows such an effect, so **that is a limit of any method**: the distribution is that of a graph without the edge. The other three lack two or more weak causes, or exceed the bound by 2%.
+Where the path through that cause cancels the edge, the distribution is that of a graph without it, so **that is a limit of any method**. The sets of five of the 7 also lack an observed cause. The other three lack two or more weak causes, or exceed the bound by 2%.
+
+## Seasons
+
+In `clinical_registry.py` with 49 variables and 200,000 rows, 20 of 52 separated true edges exceeded their bound, and all were seasons, with effects of up to 0.36. The profile's chi-square over 80 frequencies needs a z-score near 8.
+A peak of its periodogram needs 5.6, so a sine wave is now learned where no principal component is. The probability and the bound of a pair also use its pooled shape, which a test without a dependence omits.
+
+| | Before | After |
+|---|---|---|
+| Separated true edges above their bound, in six of those studies with a missed season | 13 of 20 | 1 of 13 |
+| False separations in ten draws of two sparse effects of a season, with 36,000, 60,000 and 90,000 rows | 20, 20, 19 | 19, 4, 2 |
+| Clear edges `separated` at 120 variables, at the price of a run and at the quarterly price, by the probability alone | 0.51%, 1.95% | 0.36%, 1.59% |
+
+The last row includes one more change: the hidden effect is compared with a notable effect times the residual deviation of the earlier end, since a derived parent can leave it little variance.
+At the quarterly price, the seasons of the small studies stay within the noise, and 9 of 55 separated true edges exceed their bound.
 
 ## Support of an unresolved pair
 

@@ -161,6 +161,21 @@ def test_moderate_season_gives_no_false_claim(amplitude):
     assert list_false_claims(case, search_case(case, SITES).graph) == {}
 
 
+def test_season_in_sparse_variables_is_rarely_separated():
+    def generate_columns(rng, row_count, site_index):
+        time = rng.uniform(2021, 2024, row_count)
+        columns = {f"other{index}": rng.normal(size=row_count) for index in range(8)} | {"time": time}
+        for name, amplitude in ("x", 0.5), ("y", 0.25):
+            values = add_noise(rng, amplitude * np.cos(2 * np.pi * time))
+            columns[name] = np.where(rng.random(row_count) < 0.2, values, np.nan)
+        return columns
+
+    case = Case(generate_columns, "time>x time>y")
+    errors = [list_false_claims(case, search_case(case, (30_000,) * 3, seed).graph) for seed in range(1, 6)]
+    assert {pair for item in errors for pairs in item.values() for pair in pairs} <= {"time-y"}
+    assert errors.count({}) >= 4
+
+
 def test_variables_of_one_subgroup_are_not_adjacent_through_their_common_causes():
     def generate_columns(rng, row_count, site_index):
         (age, bmi), is_pregnant = rng.normal(size=(2, row_count)), rng.random(row_count) < 0.18

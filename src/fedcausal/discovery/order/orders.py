@@ -25,7 +25,6 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
-from fedcausal.protocol.family_queries import Spline
 
 # The number of samples whose parents are fitted.
 _GRAPH_COUNT = 48
@@ -155,14 +154,11 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
     """A variable also precedes those that follow its learned shape: no family models it as their effect."""
     (starts, matrix, errors), must_precede = summary.correlations, knowledge.must_precede.copy()
     for variable in filter(summary.has_shapes, range(len(must_precede))):
-        cells = starts[variable] + 1, starts[:-1]
-        is_affected = np.abs(matrix[cells]) > parameters.DEPENDENT_Z * errors[cells]
-        if any(isinstance(item, Spline) and item.period for item in summary.bases[variable].features):
-            # No profile has measured this season. A variable without any correlation is no cause of the date.
-            is_affected |= (
-                np.abs(matrix[starts[variable]] / errors[starts[variable]].clip(1e-15))[starts[:-1]]
-                < parameters.INDEPENDENT_Z
-            )
+        rows = slice(starts[variable], starts[variable] + summary.bases[variable].main_count)
+        z_scores = np.abs(matrix[rows] / errors[rows].clip(1e-15))[:, starts[:-1]]
+        # A profile can miss a shape that a family shows. A variable without any correlation is no cause.
+        is_affected = (z_scores[1:] > parameters.DEPENDENT_Z).any(axis=0)
+        is_affected |= z_scores[0] < parameters.INDEPENDENT_Z
         is_affected[variable] = False
         must_precede[variable] |= is_affected & ~compute_closure(must_precede)[:, variable]
     for variable, basis in enumerate(summary.bases):

@@ -12,8 +12,9 @@ import numpy as np
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, compute_notable_effect
-from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.independence.moment.surrogate import measure_shape_effect
 from fedcausal.numerics.elementary import compute_exp, compute_expit, compute_log
 from fedcausal.protocol.tester import Verdict
 
@@ -56,25 +57,41 @@ def estimate_edge_probabilities(
     deviations = np.sqrt(noise_errors**2 + np.bincount(cells)[cells] * shared_variances).clip(1e-6)
     # Conditioners that predict x shrink the partial correlation of its edge.
     notable_effects = np.array([compute_notable_effect(summary, *test.key.pair) for test in items])
-    unit_scores = notable_effects * np.sqrt(residual_variances[y, x]) / deviations
-    ratios = np.full(size * size, _MIN_LIKELIHOOD_RATIO)
-    for z_scores in (ratio * unit_scores for ratio in _EFFECT_RATIOS):
-        # The sign of a small effect is unknown.
-        products = z_scores * effects / deviations
-        logarithms = products - z_scores**2 / 2 + compute_log((1 + compute_exp(-2 * products)) / 2)
-        ratios += compute_exp(np.bincount(cells, logarithms, size * size).clip(-50, 50)) / len(_EFFECT_RATIOS)
-    x, y = x[: len(tests)], y[: len(tests)]
+    units = notable_effects * np.sqrt(residual_variances[y, x])
+    ratios = _compute_likelihood_ratios(cells, effects / deviations, units / deviations)[cells[: len(tests)]]
+    x, y, units = x[: len(tests)], y[: len(tests)], units[: len(tests)]
+    # A test that shows no dependence has only the first feature, but an edge may act through a learned shape.
+    has_shapes = np.array(list(map(summary.has_shapes, range(size))))
+    rows = np.flatnonzero(has_shapes[x] | has_shapes[y])
+    shape_effects, shape_errors = np.reshape(
+        [measure_shape_effect(summary, *items[row].key[:3]) for row in rows], (-1, 2)
+    ).T
+    shape_ratios = _compute_likelihood_ratios(
+        np.arange(len(rows)), shape_effects / shape_errors, units[rows] / shape_errors
+    )
+    ratios[rows] = (ratios[rows] + shape_ratios) / 2
     is_dependent = np.array([test.verdict == Verdict.DEPENDENT for test in tests.values()])
     effect_counts = np.bincount(x, is_dependent & (effects[: len(tests)] < _MAX_COUNTED_EFFECT), size)
     rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
     forward_shares = (orders.positions[:, x] < orders.positions[:, y]).mean(axis=0)
-    hidden_ratios = (hidden_effects[y, x] / notable_effects[: len(tests)]).clip(*_HIDDEN_RATIO_RANGE)
+    hidden_ratios = (hidden_effects[y, x] / units).clip(*_HIDDEN_RATIO_RANGE)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(
         _INTERCEPT
         + compute_log(forward_shares * rates[x] + (1 - forward_shares) * rates[y])
         + _SHARE_EXPONENT * compute_log(orders.edge_shares[x, y] + _MIN_EDGE_SHARE)
-        + _RATIO_EXPONENT * compute_log(ratios[x * size + y])
+        + _RATIO_EXPONENT * compute_log(ratios)
         + _HIDDEN_EXPONENT * compute_log(hidden_ratios)
     )
     return probabilities
+
+
+def _compute_likelihood_ratios(groups: Indices, z_scores: Floats, unit_scores: Floats) -> Floats:
+    """Return that of an edge for each group of tests. `unit_scores` are the z-scores of a notable effect."""
+    ratios = np.full(groups.max(initial=-1) + 1, _MIN_LIKELIHOOD_RATIO)
+    for means in (ratio * unit_scores for ratio in _EFFECT_RATIOS):
+        # The sign of a small effect is unknown.
+        products = means * z_scores
+        logarithms = products - means**2 / 2 + compute_log((1 + compute_exp(-2 * products)) / 2)
+        ratios += compute_exp(np.bincount(groups, logarithms).clip(-50, 50)) / len(_EFFECT_RATIOS)
+    return ratios

@@ -24,6 +24,10 @@ _HARMONIC_COUNT = 2
 _TREND_FREQUENCY_COUNT = 24
 # Pure noise exceeds a singular value of its expected maximum plus this with a probability under 1e-4.
 _SINGULAR_VALUE_MARGIN = 3.0
+# Pure noise in 100 variables has a higher peak with a probability of about 0.002.
+_MIN_PEAK_NORM = 5.6
+# In half periods over the range. A cubic follows a slower wave.
+_MIN_SINUSOID_FREQUENCY = 4
 
 
 class Shapes(NamedTuple):
@@ -98,13 +102,9 @@ def _find_components(
 
     whitening = _find_residual_basis(cosines, profiles)
     z_scores = multiply(whitening, z_scores)
-    noise_norm = np.sqrt(len(whitening))
-    is_affected = compute_norm(z_scores, axis=0) > noise_norm + _SINGULAR_VALUE_MARGIN
-    if not is_affected.any():
-        return None
-    singular_values, vectors = compute_principal_axes(z_scores[:, is_affected].T)
-    limit = noise_norm + np.sqrt(is_affected.sum() - 1) + _SINGULAR_VALUE_MARGIN
-    coefficients = vectors[singular_values > limit][:_MAX_SHAPE_COUNT]
+    coefficients = _find_principal_axes(z_scores)
+    if not len(coefficients):
+        coefficients = _find_sinusoid(z_scores, cosines._replace(coefficients=whitening))
     if not len(coefficients):
         return None
     errors = 1 / np.sqrt(precisions)
@@ -113,6 +113,32 @@ def _find_components(
         multiply(coefficients, z_scores) * errors,
         errors,
     )
+
+
+def _find_principal_axes(z_scores: Floats) -> Floats:
+    """Return as rows the combinations of basis functions that exceed the noise. `z_scores` has the axes
+    (function, variable).
+    """
+    noise_norm = np.sqrt(len(z_scores))
+    is_affected = compute_norm(z_scores, axis=0) > noise_norm + _SINGULAR_VALUE_MARGIN
+    if not is_affected.any():
+        return np.zeros((0, len(z_scores)))
+    singular_values, vectors = compute_principal_axes(z_scores[:, is_affected].T)
+    limit = noise_norm + np.sqrt(is_affected.sum() - 1) + _SINGULAR_VALUE_MARGIN
+    return np.asarray(vectors[singular_values > limit][:_MAX_SHAPE_COUNT])
+
+
+def _find_sinusoid(z_scores: Floats, basis: Shapes) -> Floats:
+    """Like `_find_principal_axes`, for the cosine and sine at the periodogram's peak."""
+    positions = (np.arange(BIN_COUNT) + 0.5) / BIN_COUNT
+    values = basis.evaluate(basis.lower + (basis.upper - basis.lower) * positions)
+    best_axes, best_norm = np.zeros((0, len(z_scores))), _MIN_PEAK_NORM
+    for frequency in np.arange(_MIN_SINUSOID_FREQUENCY, basis.coefficients.shape[1], 0.5):
+        waves = compute_cosine(frequency * positions - np.array([[0.0], [0.5]]))
+        axes = orthonormalize_rows(multiply(waves, values.T))
+        if (norm := float(compute_norm(multiply(axes, z_scores), axis=0).max())) > best_norm:
+            best_axes, best_norm = axes, norm
+    return best_axes
 
 
 def _find_residual_basis(cosines: Shapes, profiles: Sequence[Profile]) -> Floats:

@@ -83,3 +83,13 @@ def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Flo
     explained = slopes[:, responses] ** 2 / precisions[:, None]
     squares[conditioners] = (explained / (explained + variances[responses])).sum(axis=1)
     return np.sqrt(np.add.reduceat(squares, summary.correlations.starts[:-1]))
+
+
+def measure_shape_effect(summary: Summary, x: int, y: int, given: frozenset[int]) -> tuple[float, float]:
+    """Return the largest absolute partial correlation of a learned shape of one end with the other end, and
+    its error. One end must have shapes.
+    """
+    owner, other = (x, y) if summary.has_shapes(x) else (y, x)
+    starts, _, errors = summary.correlations
+    effects = compute_correlations(summary, owner, other, given)[1 : summary.bases[owner].main_count, 0]
+    return float(np.abs(effects).max()), float(errors[starts[owner] + 1, starts[other]])
