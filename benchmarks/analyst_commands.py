@@ -1,6 +1,6 @@
 """Times what follows a publication: the download, `verify`, and each analyst command and client call.
 
-python benchmarks/analyst_commands.py STUDY [--cores 8] [--megabits 100] [--skip-commands]
+python benchmarks/analyst_commands.py STUDY [--cores 8] [--megabits 100] [--skip commands verify]
 
 STUDY is searched on a local cluster first. With `--cores`, each replica has that many threads, and all
 processes get that many cores at the publication. With `--megabits`, the download passes a link of that rate.
@@ -112,7 +112,7 @@ def main():
     parser.add_argument("study", type=Path)
     parser.add_argument("--cores", type=int)
     parser.add_argument("--megabits", type=float)
-    parser.add_argument("--skip-commands", action="store_true")
+    parser.add_argument("--skip", nargs="+", choices=("commands", "verify"), default=())
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory_name,
@@ -137,10 +137,11 @@ def main():
                 on_progress=lambda text: print(f"{time.perf_counter() - start:.2f} {text}"),
             ).document
         print(f"results: {time.perf_counter() - start:.2f} s, {len(graph.edges)} edges", flush=True)
-        if not options.skip_commands:
+        if "commands" not in options.skip:
             with Client(cluster.read_credential()) as client:
                 time_reads(client, graph, Path(directory_name))
-        print(f"verify: {time_command('verify', results)}")
+        if "verify" not in options.skip:
+            print(f"verify: {time_command('verify', results)}")
 
 
 if __name__ == "__main__":

@@ -97,6 +97,9 @@ def adjust_command(
 
     _check_fit_options(fit or is_estimate, share)
     source = open_source(graph, credential)
+    if fit or is_estimate:
+        # The set and its fit must be of one graph, even if 'latest' changes.
+        _ = source.document
     adjustment = source.find_adjustment(exposure, outcome, assumes_no_hidden_confounding)
     if fit or is_estimate:
         if adjustment.status != "identified":

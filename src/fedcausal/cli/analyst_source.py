@@ -1,11 +1,12 @@
 """The graph that a command names: on the cluster or on disk. Commands import this module when they run."""
 
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 
 from fedcausal.api.endpoints import LATEST
 from fedcausal.cli.analyst_output import format_time, print_warning
-from fedcausal.client import CREDENTIAL_VARIABLE, Client
+from fedcausal.client import CREDENTIAL_VARIABLE, Client, Graph
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
@@ -17,7 +18,7 @@ from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.graph.phrases import join_names
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.files import write_output
-from fedcausal.protocol.graph_document import TestKey, TestSummary
+from fedcausal.protocol.graph_document import GraphDocument, TestKey, TestSummary
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 
@@ -29,17 +30,32 @@ class ClusterSource:
     input_paths: tuple[Path, ...] = ()
 
     def __init__(self, client: Client, search_id: str) -> None:
-        self.client = client
-        graph = client.get_graph(search_id)
-        # Later requests name the search, so that a newer publication cannot mix with this one.
-        self.search_id = graph.search_id
-        self.document = graph.document
-        self.title = f"Search {graph.search_id}, published {format_time(graph.published_at)}"
+        self.client, self._requested_id = client, search_id
+
+    @property
+    def search_id(self) -> str:
+        """Later requests name the search, so that a newer publication cannot mix with this one."""
+        return self._graph.search_id
+
+    @property
+    def document(self) -> GraphDocument:
+        return self._graph.document
+
+    @property
+    def title(self) -> str:
+        return f"Search {self.search_id}, published {format_time(self._graph.published_at)}"
+
+    @cached_property
+    def _graph(self) -> Graph:
+        """A command with one request does not download it."""
+        graph = self.client.get_graph(self._requested_id)
+        self._requested_id = graph.search_id
         if graph.possibly_not_latest:
             print_warning(
                 "the cluster has no quorum or has lost writes, so this graph is possibly not the latest, "
                 "and its statistics are concealed; `fedcausal cluster status` names the cause"
             )
+        return graph
 
     def get_roster(self) -> Roster | None:
         return self.client.get_roster(self.search_id)
@@ -50,18 +66,18 @@ class ClusterSource:
         )
 
     def explain_pair(self, x: str, y: str) -> Explanation:
-        return self.client.explain_pair(x, y, self.search_id)
+        return self.client.explain_pair(x, y, self._requested_id)
 
     def estimate_effects(self, request: EffectRequest) -> list[Effect]:
-        return self.client.request_effects(request, self.search_id)
+        return self.client.request_effects(request, self._requested_id)
 
     def find_adjustment(self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool) -> Adjustment:
         return self.client.find_adjustment(
-            exposure, outcome, self.search_id, assume_no_hidden_confounding=assumes_no_hidden_confounding
+            exposure, outcome, self._requested_id, assume_no_hidden_confounding=assumes_no_hidden_confounding
         )
 
     def write_dossier(self, x: str, y: str, path: Path) -> None:
-        self.client.download_dossier(x, y, path, self.search_id)
+        self.client.download_dossier(x, y, path, self._requested_id)
 
     def get_stability(self) -> list[EdgeStability]:
         return self.client.get_stability(self.search_id)

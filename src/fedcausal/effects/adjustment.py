@@ -8,7 +8,6 @@ from typing import Literal
 
 import msgspec
 
-from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.effects.adjustment_criterion import AdjustmentProblem, PossibleGraph, iterate_members
 from fedcausal.effects.results import Effect
 from fedcausal.graph.pairs import format_marks, isolate_name
@@ -228,6 +227,9 @@ class AdjustmentFinder:
         population, dictionary = self._document.population, self._dictionary
         names = [name for name in (population.variable_names if population else ()) if name != exposure]
         if names and dictionary:
+            # Imports numba, which the client and a replica do not need otherwise.
+            from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+
             knowledge = IndexedKnowledge(self._document.settings.knowledge, dictionary)
             may_cause = (knowledge.may_precede & ~knowledge.is_forbidden)[dictionary.get_index(exposure)]
             names = [name for name in names if may_cause[dictionary.get_index(name)]]

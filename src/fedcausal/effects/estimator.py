@@ -7,9 +7,9 @@ from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.family_effects import FamilyEstimator
 from fedcausal.effects.fit_records import Fit, select_fits
-from fedcausal.effects.models import Scope, find_scope, is_numeric
+from fedcausal.effects.models import Scope, find_scope
 from fedcausal.effects.moment_effects import MomentEstimator
-from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError
+from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError, is_numeric
 from fedcausal.effects.sensitivity import calibrate_effect
 from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.graph.pairs import isolate_name

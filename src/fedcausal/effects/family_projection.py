@@ -7,8 +7,9 @@ import numpy as np
 
 from fedcausal.effects.cohorts import ReleasedCohort
 from fedcausal.effects.meta_analysis import Array
-from fedcausal.effects.models import Exposure, Scope, is_numeric
+from fedcausal.effects.models import Exposure, Scope
 from fedcausal.effects.newton_step import ScoreEquations
+from fedcausal.effects.results import is_numeric
 from fedcausal.effects.terms import get_line_unit
 from fedcausal.protocol.family_queries import Family, Feature, Levels, Missing, Term
 

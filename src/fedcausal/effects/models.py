@@ -13,7 +13,7 @@ from fedcausal.effects import terms, wording
 from fedcausal.effects.baseline_hazard import build_constant_baseline, list_time_terms
 from fedcausal.effects.cohorts import Consortium, ReleasedCohort, collect_permitted_levels, pool_level_counts
 from fedcausal.effects.fit_records import Contrast, Estimand
-from fedcausal.effects.results import EffectQuestion, EffectRefusedError, Measure
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError, Measure, is_numeric
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
@@ -72,10 +72,6 @@ class Scope:
 
     def rank_levels(self, name: str) -> list[int]:
         return terms.rank_levels(self.cohorts, self.get_variable(name), self.permitted_levels)
-
-
-def is_numeric(variable: Variable) -> bool:
-    return variable.type == "continuous" or (variable.type == "ordinal" and len(variable.levels) > 2)
 
 
 def find_scope(consortium: Consortium, question: EffectQuestion) -> Scope:

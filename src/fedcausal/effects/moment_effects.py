@@ -12,13 +12,13 @@ from numpy.typing import NDArray
 from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.meta_analysis import Array, Estimates, compute_wald_intervals
-from fedcausal.effects.models import MAX_REPORTED_LEVEL_COUNT, Scope, is_numeric
+from fedcausal.effects.models import MAX_REPORTED_LEVEL_COUNT, Scope
 from fedcausal.effects.moments import MomentTable
 from fedcausal.effects.odds_ratios import estimate_log_odds_ratios
 from fedcausal.effects.regression import EXPOSURE, OUTCOME, Regression, Term
 from fedcausal.effects.reporting import complete_effect, convert_bounds
 from fedcausal.effects.restriction import calibrate_distribution, restrict_to_pair
-from fedcausal.effects.results import Effect, EffectRefusedError, Interval, Measure, SiteInterval
+from fedcausal.effects.results import Effect, EffectRefusedError, Interval, Measure, SiteInterval, is_numeric
 from fedcausal.effects.scales import (
     CohortVariable,
     LevelScale,

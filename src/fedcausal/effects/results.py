@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.errors import InputError
 
 Measure = Literal[
@@ -121,6 +122,10 @@ class Effect(msgspec.Struct, frozen=True, kw_only=True):
 
 def is_ratio(measure: Measure) -> bool:
     return measure.endswith("_ratio")
+
+
+def is_numeric(variable: Variable) -> bool:
+    return variable.type == "continuous" or (variable.type == "ordinal" and len(variable.levels) > 2)
 
 
 def build_effect_frame(effects: Iterable[Effect]) -> "pandas.DataFrame":

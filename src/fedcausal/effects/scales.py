@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from fedcausal.effects.cohorts import MAX_MERGED_SHARE
 from fedcausal.effects.meta_analysis import Array
-from fedcausal.effects.models import is_numeric
+from fedcausal.effects.results import is_numeric
 from fedcausal.effects.tails import (
     GATE_TO_NOISE,
     bound_slope_error,

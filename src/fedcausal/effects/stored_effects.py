@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from fedcausal.effects import wording
 from fedcausal.effects.fit_records import Fit, select_fits
 from fedcausal.effects.meta_analysis import Array
-from fedcausal.effects.models import is_numeric
 from fedcausal.effects.reporting import complete_effect, convert_bounds
-from fedcausal.effects.results import Effect, EffectQuestion, Interval, SiteInterval
+from fedcausal.effects.results import Effect, EffectQuestion, Interval, SiteInterval, is_numeric
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.roster import Roster
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedcausal.effects.fit_records import Fit
-from fedcausal.evidence.bundle.archive import BundleReader
+from fedcausal.evidence.bundle.archive import GRAPH_NAME, BundleReader
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
 from fedcausal.evidence.explanation.published import (
@@ -47,8 +47,9 @@ class LocalGraph:
         bundle_path = self.path if is_bundle else self.path.with_name("evidence.zip")
         if is_bundle or bundle_path.exists():
             with BundleReader(bundle_path) as bundle:
-                bundled_document = bundle.read_graph()
-                if is_bundle or bundled_document == self.document:
+                is_copy = not is_bundle and bundle.read_member(GRAPH_NAME) == self.path.read_bytes()
+                bundled_document = self.document if is_copy else bundle.read_graph()
+                if is_bundle or is_copy or bundled_document == self.document:
                     self.bundle_path, self.roster = bundle_path, bundle.read_roster()
                     self.withheld_sites, self.fits = bundle.manifest.withheld_sites, bundle.read_fits()
                     # A bundle of format 1 names the withheld sites, but its graph conceals nothing.
