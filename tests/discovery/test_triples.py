@@ -33,13 +33,12 @@ def create_test_outcomes(z_scores, bias=0.0, error=ERROR):
     return outcomes
 
 
-def classify_triple(without_middle, with_middle, collider_share, triple_count=1000):
+def classify_triple(without_middle, with_middle, collider_share, triple_count=1000, is_doubtful=False):
     """Each row of the outcomes is another set for the same triple."""
     count = len(with_middle.effect)
     triples, separators = np.tile([0, 2, 1], (count, 1)), np.zeros((count, 1), np.uint64)
-    comparisons = Comparisons(
-        triples, separators, *np.zeros((3, count), bool), np.full(count, collider_share)
-    )
+    shares, flags = np.full(count, collider_share), np.full(count, is_doubtful)
+    comparisons = Comparisons(triples, separators, *np.zeros((3, count), bool), shares, flags)
     facts, _ = decide_facts(comparisons, without_middle, with_middle, compute_required_strength(triple_count))
     return {(True,): "collider", (False,): "non-collider", (): "undecided"}[tuple(facts.is_collider)]
 
@@ -71,3 +70,9 @@ def test_imprecise_separation_gives_no_fact(imprecision):
 def test_set_that_shows_the_opposite_fact_withholds_it(opposing_z, expected):
     outcomes = create_test_outcomes([0, opposing_z]), create_test_outcomes([500, 0])
     assert classify_triple(*outcomes, collider_share=0.5) == expected
+
+
+@pytest.mark.parametrize(("without_z", "expected"), [(6, "undecided"), (30, "non-collider")])
+def test_non_collider_beside_an_unresolved_edge_needs_a_large_effect(without_z, expected):
+    outcomes = create_test_outcomes([without_z]), create_test_outcomes([1])
+    assert classify_triple(*outcomes, collider_share=0.0, is_doubtful=True) == expected

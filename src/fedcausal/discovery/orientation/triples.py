@@ -32,6 +32,9 @@ _BIAS_DEVIATION_SHARE = 0.25
 _MAX_SEPARATING_Z = 3.0
 # The connecting test's squared z-score exceeds the separating test's by this: twice a log likelihood ratio.
 _MIN_DEVIANCE = 16.0
+# An unresolved edge may be a path that a set opens. A non-collider beside one needs this connecting z-score,
+# because the same path keeps a fraction of that effect given the middle.
+_MIN_DOUBTFUL_Z = 15.0
 # A fact's strength is its odds against a chance cancellation, times the odds of the sampled orders that agree
 # with it. Each triple is a chance for a cancellation, so the required strength grows with their number.
 _REQUIRED_STRENGTH_PER_TRIPLE = 2.0
@@ -65,6 +68,8 @@ class Comparisons(NamedTuple):
     is_indirect: NDArray[np.bool_]
     # The share of the sampled orders in which the middle follows both ends.
     collider_shares: Floats
+    # One of the two edges is unresolved.
+    is_doubtful: NDArray[np.bool_]
 
     def select_rows(self, rows: NDArray[np.bool_] | Indices) -> "Comparisons":
         return Comparisons._make(column[rows] for column in self)
@@ -90,7 +95,10 @@ def plan_comparisons(
     is_restricted = with_counts < problem.coverage.count_holders(x, y, separators & ~middles)
     is_restricted &= ~is_indirect & ~is_stored
     shares = measure_collider_shares(positions, triples)[rows]
-    comparisons = Comparisons(triples[rows], separators, is_stored, is_restricted, is_indirect, shares)
+    is_doubtful = ~(adjacencies.is_adjacent[x, middle] & adjacencies.is_adjacent[middle, y])
+    comparisons = Comparisons(
+        triples[rows], separators, is_stored, is_restricted, is_indirect, shares, is_doubtful
+    )
     return comparisons.select_rows(~find_input_proxies(problem, middle, separators))
 
 
@@ -200,6 +208,7 @@ def decide_facts(
     is_decided = np.where(is_collider, without_middle.verdict, with_middle.verdict) == Verdict.INDEPENDENT
     is_decided &= np.where(is_collider, with_middle.verdict, without_middle.verdict) != Verdict.UNTESTABLE
     is_decided &= (separating_z < _MAX_SEPARATING_Z) & (connecting_z**2 - separating_z**2 > _MIN_DEVIANCE)
+    is_decided &= is_collider | ~comparisons.is_doubtful | (connecting_z > _MIN_DOUBTFUL_Z)
     # Only two moment tests of the pair can exchange their roles.
     is_as_proposed = is_collider != find_members(comparisons.separators, comparisons.triples[:, 1])
     is_decided &= is_as_proposed | ~(comparisons.is_indirect | comparisons.is_stored)
