@@ -23,6 +23,7 @@ class UnresolvedReason(IntEnum):
     POLYNOMIALS = auto()
     PRODUCT = auto()
     FACTOR = auto()
+    SAMPLED_GRAPHS = auto()
 
 
 class Finding(NamedTuple, Generic[Key]):

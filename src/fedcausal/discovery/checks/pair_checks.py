@@ -22,8 +22,12 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations
+from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
+
+# A dependence overrules the sampled graphs from this z-score beyond its lack of fit.
+_OVERRULING_Z = 8.0
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -52,22 +56,19 @@ def check_other_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             yield Finding(pair, UnresolvedReason.PARENTS, tuple(test.key for test in tests))
 
 
-def check_moments(evidence: Evidence) -> Iterator[Finding[TestKey]]:
-    """Only a family shows the dependence. The moments exclude an effect of that size, in every order."""
-    for pair, test in evidence.tests.items():
-        if (
-            test.verdict == Verdict.DEPENDENT
-            and evidence.orders.edge_shares[pair] < parameters.MIN_LINK_SHARE
-        ):
-            moment_test = evidence.moment_tests[pair]
-            # No moment test has a learned shape, so only its mean effect over the sites confirms one.
-            is_shape = evidence.summary.has_shapes(pair[0]) and test.net_z > parameters.DEPENDENT_Z
-            if (
-                moment_test.verdict == Verdict.INDEPENDENT
-                and not is_shape
-                and moment_test.upper + parameters.PRECISION_Z * test.error < abs(test.effect)
-            ):
-                yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key, moment_test.key))
+def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The sampled graphs explain the pair without its edge, and its tests are too weak to overrule them.
+
+    Its set may lack a cause that those graphs have, or a family may be biased where the moments are not.
+    """
+    for x, y in np.argwhere(evidence.neighbourhoods.is_linked).tolist():
+        test, share = evidence.tests.get((x, y)), evidence.orders.edge_shares[x, y]
+        if test and test.verdict == Verdict.DEPENDENT and share < MIN_SUPPORT:
+            moment_test = evidence.moment_tests[x, y]
+            z_scores = [moment_test.net_z] if moment_test.verdict == Verdict.DEPENDENT else []
+            z_scores += [test.net_z] if z_scores or share >= parameters.MIN_LINK_SHARE else []
+            if max(z_scores, default=0) < _OVERRULING_Z and not find_separating_challenge(evidence, (x, y)):
+                yield Finding((x, y), UnresolvedReason.SAMPLED_GRAPHS, (test.key, moment_test.key))
 
 
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -179,23 +180,6 @@ def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     )
 
 
-def check_derived_effects(evidence: Evidence) -> Iterator[Finding[TestKey]]:
-    """A later neighbour of a derived variable may instead be a cause of its main input."""
-    summary, positions = evidence.summary, evidence.orders.positions
-    for derived, main_input in summary.main_inputs.items():
-        for y, parents in evidence.parents.items():
-            if (
-                derived in parents
-                and not summary.is_binary(derived)
-                and y not in summary.inputs
-                and not evidence.knowledge.must_precede[main_input, y]
-                and not evidence.is_input_excluded(derived, main_input, y)
-                and evidence.orders.is_parent[positions[:, y] < positions[:, main_input], main_input, y].any()
-            ):
-                for x in (derived, main_input):
-                    yield Finding((x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, y].key,), derived)
-
-
 def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A selector's effect depends on the value that its subgroup's variables count as outside the
     subgroup.
@@ -221,13 +205,12 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_depth,
     check_verdicts,
     check_other_sets,
-    check_moments,
+    check_sampled_graphs,
     check_precision,
     check_substitutes,
     check_common_factors,
     check_block_rivals,
     check_derived_variables,
-    check_derived_effects,
     check_selectors,
     check_product_factors,
     check_screened_products,

@@ -31,6 +31,9 @@ REASON_TEMPLATES = {
     ),
     UnresolvedReason.POLYNOMIALS: "a test separates the pair, but higher polynomials show a dependence",
     UnresolvedReason.PRODUCT: "a test finds no main effect, but the product with {variable} has an effect",
+    UnresolvedReason.SAMPLED_GRAPHS: (
+        "the pair is dependent given {given}, but other graphs explain the correlations without this edge"
+    ),
     UnresolvedReason.FACTOR: (
         "a test separates the pair, but {variable} and others in its set may only stand in for a hidden cause"
     ),
