@@ -65,9 +65,14 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         test, share = evidence.tests.get((x, y)), evidence.orders.edge_shares[x, y]
         if test and test.verdict == Verdict.DEPENDENT and share < MIN_SUPPORT:
             moment_test = evidence.moment_tests[x, y]
-            z_scores = [moment_test.net_z] if moment_test.verdict == Verdict.DEPENDENT else []
-            z_scores += [test.net_z] if z_scores or share >= parameters.MIN_LINK_SHARE else []
-            if max(z_scores, default=0) < _OVERRULING_Z and not find_separating_challenge(evidence, (x, y)):
+            is_weak = max(test.net_z, moment_test.net_z) < _OVERRULING_Z
+            is_excluded = (
+                share < parameters.MIN_LINK_SHARE
+                and moment_test.verdict == Verdict.INDEPENDENT
+                and not evidence.summary.has_shapes(x)
+                and moment_test.upper + parameters.PRECISION_Z * test.error < abs(test.effect)
+            )
+            if (is_weak or is_excluded) and not find_separating_challenge(evidence, (x, y)):
                 yield Finding((x, y), UnresolvedReason.SAMPLED_GRAPHS, (test.key, moment_test.key))
 
 

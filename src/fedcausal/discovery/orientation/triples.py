@@ -92,7 +92,8 @@ def plan_comparisons(
     is_restricted = with_counts < problem.coverage.count_holders(x, y, separators & ~middles)
     is_restricted &= ~is_indirect & ~is_stored
     shares = measure_collider_shares(positions, triples)[rows]
-    is_doubtful = ~(adjacencies.is_adjacent[x, middle] & adjacencies.is_adjacent[middle, y])
+    is_unresolved = adjacencies.is_edge & ~adjacencies.is_adjacent
+    is_doubtful = is_unresolved[x, middle] | is_unresolved[middle, y]
     comparisons = Comparisons(
         triples[rows], separators, is_stored, is_restricted, is_indirect, shares, is_doubtful
     )
