@@ -61,7 +61,7 @@ MARK_UNSTABLE = mark_open("more records move one or two marks across the thresho
 
 @pytest.mark.parametrize(
     "network_seed",
-    [pytest.param(seed, marks=[MARK_UNSTABLE] * (seed in UNSTABLE_SEEDS)) for seed in range(11, 23)],
+    [pytest.param(seed, marks=[MARK_UNSTABLE] * (seed == 15)) for seed in range(11, 23)],
 )
 def test_addition_from_the_same_model_changes_at_most_one_percent_of_marks(network_seed):
     before, after = compute_marks_around_addition(network_seed)

@@ -72,7 +72,7 @@ def test_set_that_shows_the_opposite_fact_withholds_it(opposing_z, expected):
     assert classify_triple(*outcomes, collider_share=0.5) == expected
 
 
-@pytest.mark.parametrize(("z_scores", "expected"), [((300, 1), "undecided"), ((1, 300), "collider")])
-def test_triple_with_an_unresolved_edge_can_only_be_a_collider(z_scores, expected):
-    outcomes = (create_test_outcomes([z_score]) for z_score in z_scores)
-    assert classify_triple(*outcomes, collider_share=0.5, is_doubtful=True) == expected
+@pytest.mark.parametrize(("without_z", "expected"), [(10, "undecided"), (60, "non-collider")])
+def test_non_collider_beside_an_unresolved_edge_needs_a_large_effect(without_z, expected):
+    outcomes = create_test_outcomes([without_z]), create_test_outcomes([1])
+    assert classify_triple(*outcomes, collider_share=0.0, is_doubtful=True) == expected

@@ -22,12 +22,11 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations
-from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
 
-# A dependence overrules the sampled graphs from this z-score beyond its lack of fit.
-_OVERRULING_Z = 8.0
+# An edge needs this share of the sampled graphs, or this z-score beyond its lack of fit.
+_MIN_EDGE_SHARE, _OVERRULING_Z = 0.7, 8.0
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -63,7 +62,7 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """
     for x, y in np.argwhere(evidence.neighbourhoods.is_linked).tolist():
         test, share = evidence.tests.get((x, y)), evidence.orders.edge_shares[x, y]
-        if test and test.verdict == Verdict.DEPENDENT and share < MIN_SUPPORT:
+        if test and test.verdict == Verdict.DEPENDENT and share < _MIN_EDGE_SHARE:
             moment_test = evidence.moment_tests[x, y]
             is_weak = max(test.net_z, moment_test.net_z) < _OVERRULING_Z
             is_excluded = (

@@ -32,6 +32,8 @@ _BIAS_DEVIATION_SHARE = 0.25
 _MAX_SEPARATING_Z = 3.0
 # The connecting test's squared z-score exceeds the separating test's by this: twice a log likelihood ratio.
 _MIN_DEVIANCE = 16.0
+# A non-collider with an unresolved edge needs this z-score of the connecting test.
+_MIN_DOUBTFUL_Z = 30.0
 # A fact's strength is its odds against a chance cancellation, times the odds of the sampled orders that agree
 # with it. Each triple is a chance for a cancellation, so the required strength grows with their number.
 _REQUIRED_STRENGTH_PER_TRIPLE = 2.0
@@ -207,7 +209,7 @@ def decide_facts(
     is_decided &= np.where(is_collider, with_middle.verdict, without_middle.verdict) != Verdict.UNTESTABLE
     is_decided &= (separating_z < _MAX_SEPARATING_Z) & (connecting_z**2 - separating_z**2 > _MIN_DEVIANCE)
     # An unresolved edge may be a path that the set opens. The middle then only weakens that path.
-    is_decided &= is_collider | ~comparisons.is_doubtful
+    is_decided &= is_collider | ~comparisons.is_doubtful | (connecting_z > _MIN_DOUBTFUL_Z)
     # Only two moment tests of the pair can exchange their roles.
     is_as_proposed = is_collider != find_members(comparisons.separators, comparisons.triples[:, 1])
     is_decided &= is_as_proposed | ~(comparisons.is_indirect | comparisons.is_stored)
