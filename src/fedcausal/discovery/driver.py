@@ -1,4 +1,4 @@
-"""Advances several runs in lockstep, so that their tests form one batch and one entry of the log."""
+"""Advances several runs in lockstep, so that those with the same tests read their records once."""
 
 from concurrent.futures import Executor
 from typing import Any
@@ -7,10 +7,9 @@ import numpy as np
 
 from fedcausal.discovery.skeleton.state import Request, Result, Steps, create_outcomes
 from fedcausal.protocol.tester import (
-    Method,
+    TestBatch,
     Tester,
     TestOutcomes,
-    concatenate_batches,
 )
 
 
@@ -47,18 +46,17 @@ class Driver:
             if not requests:
                 return results
             pending = dict.fromkeys(requests)
-            for method in Method:
-                if selected := {key: item for key, item in requests.items() if item.batch.method == method}:
-                    pending.update(zip(selected, self._run_tests(selected), strict=True))
+            while requests:
+                batch = next(iter(requests.values())).batch
+                replicates = [key for key, item in requests.items() if _is_same_batch(item.batch, batch)]
+                pending.update(zip(replicates, self._tester.run_tests(batch, replicates), strict=True))
+                requests = {key: item for key, item in requests.items() if key not in replicates}
 
-    def _run_tests(self, requests: dict[int, Request]) -> list[TestOutcomes]:
-        batch = concatenate_batches([request.batch for request in requests.values()])
-        sizes = [len(request.batch) for request in requests.values()]
-        outcomes = self._tester.run_tests(batch, np.repeat(np.array(list(requests), np.uint8), sizes))
-        return [
-            outcomes.select_rows(slice(stop - size, stop))
-            for size, stop in zip(sizes, np.cumsum(sizes), strict=True)
-        ]
+
+def _is_same_batch(first: TestBatch, second: TestBatch) -> bool:
+    return first.method == second.method and all(
+        map(np.array_equal, first.get_columns(), second.get_columns())
+    )
 
 
 _NO_OUTCOMES = create_outcomes(0)

@@ -1,6 +1,9 @@
 """The causal search: a deterministic function of its settings and its inputs."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,9 +31,12 @@ class _RecordTester:
     is_irregular: NDArray[np.bool_]
     correlations: Correlations
     rule: VerdictRule
+    pool: Executor | None
 
-    def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
-        return self.rule.run_tests(batch, replicates)
+    def run_tests(self, batch: TestBatch, replicates: Sequence[int]) -> list[TestOutcomes]:
+        judge_replicates = partial(self.rule.judge_replicates, batch, self.rule.get_records(batch))
+        columns = (np.full(len(batch), replicate, np.uint8) for replicate in replicates)
+        return list((self.pool.map if self.pool else map)(judge_replicates, columns))
 
 
 def search_graph(
@@ -41,12 +47,14 @@ def search_graph(
     counter = TestCounter(len(dictionary.names), inputs.get_records, report_progress)
     rule = VerdictRule(len(dictionary.names), counter.get_records, settings.thresholds, is_usable)
     tester = _RecordTester(
-        inputs.site_variables, inputs.is_irregular, inputs.summary.order_correlations, rule
+        inputs.site_variables, inputs.is_irregular, inputs.summary.order_correlations, rule, inputs.pool
     )
     driver, knowledge = Driver(tester, inputs.pool), IndexedKnowledge(settings.knowledge, dictionary)
 
     counter.start_phase("order", 0)
-    problem = driver.run_steps(define_problem(tester, dictionary, knowledge, settings))
+    problem = replace(
+        driver.run_steps(define_problem(tester, dictionary, knowledge, settings)), pool=inputs.pool
+    )
 
     counter.start_phase("parents", int(problem.is_observed.sum()) // 2)
     variables = [index for index in select_variables(settings, dictionary.names) if is_usable[index]]

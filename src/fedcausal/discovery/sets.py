@@ -48,8 +48,9 @@ class SiteCoverage:
         """Return the largest part of each set that one site holds together with x and y."""
         return _restrict_sets(self._site_sets, self.site_variables, x, y, sets)
 
-    def count_holders(self, x: Indices, y: Indices, sets: Sets) -> Indices:
-        return _count_holders(self._site_sets, self.site_variables, x, y, sets)
+    def count_holders(self, x: Indices, y: Indices, sets: Sets, limit: int | None = None) -> Indices:
+        """No count exceeds `limit`."""
+        return _count_holders(self._site_sets, self.site_variables, x, y, sets, limit or len(self._site_sets))
 
 
 @compile_shared_subroutine
@@ -94,7 +95,7 @@ def _restrict_sets(
 
 @compile_cached()
 def _count_holders(
-    site_sets: Sets, site_variables: NDArray[np.bool_], x: Indices, y: Indices, sets: Sets
+    site_sets: Sets, site_variables: NDArray[np.bool_], x: Indices, y: Indices, sets: Sets, limit: int
 ) -> Indices:
     counts = np.zeros(len(sets), np.int64)
     for row in range(len(sets)):
@@ -104,4 +105,6 @@ def _count_holders(
                 for index in range(sets.shape[1]):
                     lost |= sets[row, index] & ~site_sets[site, index]
                 counts[row] += lost == 0
+                if counts[row] == limit:
+                    break
     return counts

@@ -1,10 +1,10 @@
 """Computes test records from a roster's answers."""
 
 import copy
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from functools import cached_property
-from itertools import compress
+from itertools import compress, repeat
 
 import numpy as np
 
@@ -48,6 +48,9 @@ from fedcausal.protocol.tester import Method, TestBatch
 from fedcausal.queries.profile.answer import decode_profiles
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkSafeThreadPool
+
+# The tests that one thread annotates.
+_MIN_CHUNK_SIZE = 2000
 
 
 class TestEngine:
@@ -157,10 +160,21 @@ class TestEngine:
             for rows, runner in self._assign_runners(batch):
                 records[rows] = runner.compute_records(batch.select_rows(rows))
             self._apply_derivations(batch, records)
-            annotate_records(self.summary, batch, records)
+            self._map_chunks(annotate_records, batch, records)
             self._flag_contradicted_tests(batch, records)
-        flag_underpowered_tests(self.summary, batch, records)
+        self._map_chunks(flag_underpowered_tests, batch, records)
         return records
+
+    def _map_chunks(
+        self,
+        update_records: Callable[[Summary, TestBatch, Records], None],
+        batch: TestBatch,
+        records: Records,
+    ) -> None:
+        summary, size = self.summary, max(_MIN_CHUNK_SIZE, len(batch) // self.thread_count + 1)
+        chunks = [slice(start, start + size) for start in range(0, len(batch), size)]
+        map_tasks = self.pool.map if len(chunks) > 1 else map
+        list(map_tasks(lambda rows: update_records(summary, batch.select_rows(rows), records[rows]), chunks))
 
     def describe_test(self, key: TestKey) -> TestDescription:
         [(_, batch)] = build_batches([key], self.roster.dictionary)
@@ -216,7 +230,7 @@ class TestEngine:
         for selector, is_member in self._subgroups:
             if len(rows := np.flatnonzero(is_member[batch.x] & is_member[batch.y])):
                 is_remaining[rows] = False
-                strata = [restrict_moments(item, is_member) for item in self.moments]
+                strata = list(self.pool.map(restrict_moments, self.moments, repeat(is_member)))
                 yield rows, replace(self._runner, strata=strata, selector=selector)
         yield np.flatnonzero(is_remaining), self._runner
 

@@ -62,7 +62,12 @@ class VerdictRule:
 
     def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
         """In a replicate above 0, each effect gets a draw of its error."""
-        records = self.get_records(batch)
+        return self.judge_replicates(batch, self.get_records(batch), replicates)
+
+    def judge_replicates(
+        self, batch: TestBatch, records: Records, replicates: NDArray[np.uint8] | None
+    ) -> TestOutcomes:
+        """Like `run_tests`, with the `records` of `batch`. It is thread-safe."""
         if replicates is None or not replicates.any():
             return self.judge_records(records)
         draws = _draw_errors(*batch.get_columns()[:3], replicates, self._draw_keys)

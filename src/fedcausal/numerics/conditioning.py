@@ -64,3 +64,61 @@ def regress_features(
     for feature in range(size):
         variances[feature] = matrix[feature, feature] - variances[feature]
     return diagonal, products[:count], variances, products[count:]
+
+
+@compile_kernel
+def measure_shifts(matrix: Matrix, starts: NDArray[np.int64], indices: NDArray[np.int64]) -> Matrix:
+    """Return by variable the change in the partial correlation of the last two of `indices`, if each of its
+    features joins or leaves the others. Variable v has the features `starts[v]` to `starts[v + 1]`.
+    """
+    count, x, y = len(indices) - 2, indices[-2], indices[-1]
+    precisions, slopes, changes, covariances = regress_features(matrix, indices, count)
+    for feature in range(len(changes)):
+        changes[feature] = -covariances[0, feature] * covariances[1, feature] / max(changes[feature], 1e-6)
+    for row in range(count):
+        changes[indices[row]] = slopes[row, x] * slopes[row, y] / precisions[row]
+    shifts, scale = np.zeros(len(starts) - 1), np.sqrt(covariances[0, x] * covariances[1, y])
+    for variable in range(len(shifts)):
+        for feature in range(starts[variable], starts[variable + 1]):
+            shifts[variable] += changes[feature]
+        shifts[variable] /= scale
+    return shifts
+
+
+@compile_kernel
+def condition_subsets(covariances: Matrix, sizes: NDArray[np.int64], is_member: NDArray[np.bool_]) -> Matrix:
+    """Return as rows the covariance and both variances of the last two features, given each subset.
+
+    `covariances` starts with the features of each variable, of which `sizes` has the numbers. Subset 0 has
+    the variables of `is_member`, and bit i of a subset's index toggles variable i.
+    """
+    count, size = len(sizes), len(covariances)
+    # Level i is conditioned on the subset's members among the first i variables.
+    levels, starts = np.empty((count + 1, size, size)), np.zeros(count + 1, np.int64)
+    results = np.empty((3, 1 << count))
+    for index in range(count):
+        starts[index + 1] = starts[index] + sizes[index]
+    for row in range(size):
+        for column in range(size):
+            levels[0, row, column] = covariances[row, column]
+    subset, first = 0, 0
+    while first >= 0:
+        for index in range(first, count):
+            start, stop, level = starts[index], starts[index + 1], index + 1
+            for row in range(start, size):
+                for column in range(start, size):
+                    levels[level, row, column] = levels[index, row, column]
+            for pivot in range(start, stop if is_member[index] != (subset >> index & 1) else start):
+                for column in range(pivot + 1, size):
+                    slope = levels[level, column, pivot] / max(levels[level, pivot, pivot], 1e-9)
+                    for row in range(pivot + 1, size):
+                        levels[level, row, column] -= levels[level, row, pivot] * slope
+        results[0, subset] = levels[count, size - 2, size - 1]
+        results[1, subset] = levels[count, size - 2, size - 2]
+        results[2, subset] = levels[count, size - 1, size - 1]
+        # The last variable changes most often, because its level is the smallest.
+        first = count - 1
+        while first >= 0 and subset >> first & 1:
+            subset, first = subset ^ 1 << first, first - 1
+        subset |= 1 << max(first, 0)
+    return results

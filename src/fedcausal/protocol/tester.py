@@ -127,8 +127,8 @@ class Tester(Protocol):
     def correlations(self) -> Correlations:
         """Positive definite."""
 
-    def run_tests(self, batch: TestBatch, replicates: NDArray[np.uint8] | None = None) -> TestOutcomes:
-        """An outcome depends on its key and its replicate alone, not on the batch or call order."""
+    def run_tests(self, batch: TestBatch, replicates: Sequence[int]) -> list[TestOutcomes]:
+        """Return the outcomes of each replicate. They depend on neither the batch nor the call order."""
 
 
 def create_batch(

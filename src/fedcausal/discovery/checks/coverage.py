@@ -1,6 +1,6 @@
 """Checks for separators that the challenges of the parents cannot reach."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import islice
 
 import numpy as np
@@ -10,8 +10,7 @@ from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family.verdicts import Test, TestKey
-from fedcausal.independence.moment.surrogate import compute_correlations
-from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.independence.moment.surrogate import measure_correlation_norm
 from fedcausal.protocol.tester import Verdict
 
 # A variable explains an effect up to its correlation with one end. Several together can explain more.
@@ -55,15 +54,18 @@ def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bo
     (x, y, given, _), (is_linked, _, is_excluded) = test.key, evidence.neighbourhoods
     is_candidate, is_common = ~(is_excluded[:, x] & is_excluded[:, y]), is_linked[x] & is_linked[y]
 
-    def measure_correlation(first: int, second: int, members: Iterable[int]) -> float:
+    def measure_correlation(first: int, second: int, members: frozenset[int]) -> float:
         if is_unobserved[first, second]:
             return 1.0
-        observed = [item for item in members if item != first and not is_unobserved[first, item]]
-        return compute_norm(compute_correlations(evidence.summary, first, second, observed))
+        observed = members.difference(is_unobserved[first].nonzero()[0].tolist(), [first])
+        return measure_correlation_norm(evidence.summary, first, second, observed, None)
 
     def measure_links(variable: int, members: frozenset[int]) -> list[float]:
         """Return for each end the larger of the plain and the partial correlation."""
-        return [max(measure_correlation(variable, end, item) for item in ((), members)) for end in (x, y)]
+        return [
+            max(measure_correlation(variable, end, item) for item in (frozenset[int](), members))
+            for end in (x, y)
+        ]
 
     def can_explain(variable: int, others: Sequence[int]) -> bool:
         """`others` may join the set too, and are never observed with `variable`."""

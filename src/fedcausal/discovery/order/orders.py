@@ -1,7 +1,7 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
 from collections.abc import Callable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, wait
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any
@@ -23,6 +23,7 @@ from fedcausal.discovery.order.stepwise import Model
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.covariances import Indices
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
 
@@ -61,8 +62,15 @@ class Orders:
         shares = self.is_parent.mean(axis=0)
         return shares + shares.T
 
+    @cached_property
+    def certain_causes(self) -> list[frozenset[int]]:
+        """By variable: its parents in every sampled graph."""
+        return [frozenset(np.flatnonzero(row).tolist()) for row in np.asarray(self.is_parent.all(axis=0))]
+
     def list_separating_sets(self, x: int, y: int) -> list[frozenset[int]]:
         """Return the other parents of the later variable, for each sample without the pair's edge."""
+        if self.edge_shares[x, y] == 1:
+            return []
         samples = np.flatnonzero(~(self.is_parent[:, y, x] | self.is_parent[:, x, y]))
         children = np.where(self.positions[samples, x] < self.positions[samples, y], y, x)
         return [frozenset(np.flatnonzero(row).tolist()) - {x, y} for row in self.is_parent[samples, children]]
@@ -72,6 +80,8 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     """Sample one graph, correct the input for the cliques in it, and sample the orders."""
     must_precede, ranks = find_precedence(summary, knowledge), _rank_variables(summary)
     map_tasks = pool.map if pool else map
+    # The tests that follow need these, and the first chain uses only one thread.
+    subgroup_matrices = pool.submit(lambda: summary.subgroup_matrices) if pool else None
     pilot = _run_chain(_get_plain_model(summary), must_precede, ranks, _CHAIN_COUNT)[-1]
     is_parent, model = _correct_model(summary, pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
@@ -83,11 +93,13 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     second = _find_consensus(summary, refined, _fit_graphs(summary, refined, pool)[1], must_precede)
     counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (first, second)]
     consensus = second if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else first
+    wait(filter(None, [subgroup_matrices]))
     return build_orders(summary, positions, consensus, pool)
 
 
+@cache_results
 def _get_plain_model(summary: Summary) -> Model:
-    return summary.cache_result(_get_plain_model, lambda: create_pairwise_model(summary.order_correlations))
+    return create_pairwise_model(summary.order_correlations)
 
 
 def _correct_model(summary: Summary, positions: NDArray[np.int16]) -> tuple[NDArray[np.bool_], Model]:
@@ -175,7 +187,7 @@ def build_orders(
 ) -> Orders:
     """`positions` has the position of each variable in each sampled order."""
     pilot, is_parent = _fit_graphs(summary, positions, pool)
-    joint_causes = summary.cache_result(
+    joint_causes = summary.results.get_value(
         (list_joint_causes, pilot.tobytes()), lambda: list(list_joint_causes(summary, pilot))
     )
     joint_causes = [item for item in joint_causes if len(item.effects) >= _MIN_FACTOR_SIZE or item.is_tied]
@@ -199,7 +211,8 @@ def _fit_graphs(
             is_parent[:, derived] = np.isin(np.arange(len(pilot)), list(inputs))
         return pilot, is_parent
 
-    return summary.cache_result((_fit_graphs, positions.tobytes()), fit_samples)
+    pilot, is_parent = summary.results.get_value((_fit_graphs, positions.tobytes()), fit_samples)
+    return pilot, is_parent
 
 
 def _find_consensus(

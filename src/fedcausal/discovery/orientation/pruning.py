@@ -5,6 +5,8 @@ how far a member moves the partial covariance, not whether the result is near 0:
 which the noise, or another path, cancels an effect.
 """
 
+from concurrent.futures import Executor
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,12 +19,21 @@ from fedcausal.protocol.tester import Correlations
 
 # All removals together may move the partial covariance by this many standard errors.
 _MAX_SHIFT_Z = 1.0
+# The sets of one task of a thread.
+_CHUNK_SIZE = 500
 
 
-def prune_separators(correlations: Correlations, x: Indices, y: Indices, sets: Sets) -> Sets:
+def prune_separators(
+    correlations: Correlations, x: Indices, y: Indices, sets: Sets, pool: Executor | None = None
+) -> Sets:
     """Return a subset of each of `sets` from which no further member can be removed."""
     is_member = np.ascontiguousarray(unpack_words(sets, len(correlations.starts) - 1))
-    _remove_members(correlations, x.copy(), y.copy(), is_member)
+
+    def prune_chunk(start: int) -> None:
+        rows = slice(start, start + _CHUNK_SIZE)
+        _remove_members(correlations, x[rows].copy(), y[rows].copy(), is_member[rows])
+
+    list((pool.map if pool else map)(prune_chunk, range(0, len(x), _CHUNK_SIZE)))
     return pack_words(is_member)
 
 

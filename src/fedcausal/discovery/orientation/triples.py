@@ -115,7 +115,7 @@ def _propose_separators(
     own = adjacencies.separations.sets[x, y]
     candidates = np.array(
         [
-            prune_separators(problem.correlations, x, y, sets)
+            prune_separators(problem.correlations, x, y, sets, problem.pool)
             for sets in (problem.coverage.restrict_sets(x, y, parents), own)
         ]
     )

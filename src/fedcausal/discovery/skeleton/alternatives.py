@@ -1,7 +1,8 @@
 """Finds the conditioning sets that are most likely to separate a pair that is dependent given the parents."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain, compress
 from typing import NamedTuple
 
 import numpy as np
@@ -12,13 +13,15 @@ from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_covariances, compute_shifts
-from fedcausal.numerics.linear_algebra import multiply, solve
+from fedcausal.independence.moment.surrogate import compute_covariances, compute_shifts, predict_subsets
 
 # A set differs from the parents by some of this many variables, each of which removes this share of the
 # effect.
 _MAX_TOGGLE_COUNT, _MIN_SHIFT = 6, 0.05
+# [index of a set, toggle], as in `predict_subsets`.
+_IS_TOGGLED = np.arange(1 << _MAX_TOGGLE_COUNT)[:, None] >> np.arange(_MAX_TOGGLE_COUNT) & 1 > 0
 # Sets rank by the share of the effect that they leave, plus this for each variable by which they differ.
 _TOGGLE_COST = 0.1
 # A variable that correlates this much with one end may replace it without a link to the other.
@@ -52,15 +55,13 @@ def list_alternative_sets(
     x, y, given, _ = test.key
     is_linked, is_ancestor, is_excluded = neighbourhoods
     starts, matrix, errors = summary.correlations
-    is_similar: NDArray[np.bool_] = np.asarray(
-        (np.abs(matrix[np.ix_(starts[[x, y]], starts[:-1])]) > _MIN_COPY_CORRELATION).any(axis=0)
-    )
-    # A derived variable is only as close to a third variable as its inputs are.
-    is_similar[list(summary.inputs)] = False
+    is_similar = _find_similar_variables(summary, x) | _find_similar_variables(summary, y)
     is_joined = is_linked[x] & is_linked[y] | _find_imprecise_paths(summary, test, is_linked)
     is_added = (is_joined | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
     is_added[[item for item in summary.list_block_rivals(y) if not is_excluded[item, x]]] = True
-    optional = [item for item in np.flatnonzero(is_added).tolist() if item not in given | {x, y}]
+    optional = [
+        item for item in np.flatnonzero(is_added).tolist() if item not in given and item != x and item != y
+    ]
     optional += [item for item in sorted(given) if not (is_ancestor[item, x] or is_ancestor[item, y])]
     sampled = [
         item
@@ -87,15 +88,25 @@ def list_alternative_sets(
         and (summary.unadjusted_shares[sorted(given)] > _MIN_UNADJUSTED_SHARE).any()
     ):
         biased.append(given.difference(optional))
-    sets = [
-        summary.add_selectors(item) - {x, y}
-        for item in biased + _search_subsets(summary, test, optional, sampled)
-    ]
-    sets = [reduce_set(item) for item in sets if not _is_determined(summary, y, item)]
-    sets = [item for item in dict.fromkeys(sets) if item != given][: parameters.MAX_ALTERNATIVE_COUNT]
+    sets: list[frozenset[int]] = []
+    for item in chain(biased, _search_subsets(summary, test, optional, sampled)):
+        item = summary.add_selectors(item) - {x, y}
+        if not _is_determined(summary, y, item) and (item := reduce_set(item)) not in (given, *sets):
+            sets.append(item)
+        if len(sets) == parameters.MAX_ALTERNATIVE_COUNT:
+            break
     block_sets = [*map(reduce_set, _list_block_sets(summary, test, neighbourhoods))]
     block_sets += _list_effect_sets(summary, test, neighbourhoods, orders)
     return [item for item in dict.fromkeys([*block_sets, *sets]) if item != given]
+
+
+@cache_results
+def _find_similar_variables(summary: Summary, variable: int) -> NDArray[np.bool_]:
+    starts, matrix, _ = summary.correlations
+    is_similar = np.abs(matrix[starts[variable], starts[:-1]]) > _MIN_COPY_CORRELATION
+    # A derived variable is only as close to a third variable as its inputs are.
+    is_similar[list(summary.inputs)] = False
+    return is_similar
 
 
 def _list_effect_sets(
@@ -119,6 +130,8 @@ def _list_block_sets(
     """Yield the sets in which a derived variable and its inputs replace each other, if `x` is one of them."""
     x, y, given, _ = test.key
     for derived, inputs in summary.inputs.items():
+        if x != derived and x not in inputs:
+            continue
         main_input = summary.main_inputs[derived]
         others = (inputs | {derived}) - {x}
         if (
@@ -147,83 +160,109 @@ def _list_block_sets(
 
 
 def _search_subsets(
-    summary: Summary, test: Test, optional: Iterable[int], sampled: Iterable[frozenset[int]]
-) -> list[frozenset[int]]:
-    """Return the sets that differ from that of `test` by some of `optional`, and whose predicted effect
-    may be 0.
+    summary: Summary, test: Test, optional: list[int], sampled: Sequence[frozenset[int]]
+) -> Iterator[frozenset[int]]:
+    """Yield the sets that differ from that of `test` by some of `optional`, and whose predicted effect
+    may be 0. The best comes first.
     """
     (x, y, given, _), starts = test.key, summary.correlations.starts
-    matrix, sizes = summary.get_matrix(y, x), np.diff(starts)
-    positions = test.positions if test.positions[0] < sizes[x] else (0, test.positions[1])
-    rows, effect = (starts[[x, y]] + positions).tolist(), test.effect or 1e-9
-    base = compute_covariances(matrix, rows, summary.list_rows(sorted(given)))
+    positions = test.positions if test.positions[0] < starts[x + 1] - starts[x] else (0, test.positions[1])
+    effect = test.effect or 1e-9
     # A shift of -1 removes the effect.
-    shifts = compute_shifts(summary, x, y, given, positions) / effect
-    toggles = sorted(
-        (item for item in optional if shifts[item] < -_MIN_SHIFT), key=lambda item: shifts[item]
-    )[:_MAX_TOGGLE_COUNT]
-    kept = given.difference(toggles)
-    covariances = compute_covariances(
-        matrix, [*summary.list_rows(toggles), *rows], summary.list_rows(sorted(kept))
+    shifts = (compute_shifts(summary, x, y, given, positions)[optional] / effect).tolist()
+    ranks = sorted((rank for rank, shift in enumerate(shifts) if shift < -_MIN_SHIFT), key=shifts.__getitem__)
+    toggles = tuple(optional[rank] for rank in ranks[:_MAX_TOGGLE_COUNT])
+    predictions = _predict_sets(summary, x, y, given, toggles, tuple(sampled), positions)
+    changes, understated, path_variances, toggle_costs = predictions
+    set_shifts = changes / effect
+    margins = np.minimum(
+        parameters.INDEPENDENT_Z * np.sqrt(test.error**2 + path_variances) / abs(effect), 0.7
     )
-    path_variances, costs = _estimate_path_variances(summary, rows), {}
-    blocks = {
-        kept | included: block
-        for included, block in _enumerate_subsets(covariances, toggles, sizes[toggles].tolist())
-    }
-    blocks |= {item: compute_covariances(matrix, rows, summary.list_rows(sorted(item))) for item in sampled}
-    for item, block in blocks.items():
-        shift = (block[0, 1] - base[0, 1]) / (effect * np.sqrt(base[0, 0] * base[1, 1]))
-        # Selectively missing values can shrink a variable's correlations, and so its predicted path.
-        understated = summary.unadjusted_shares[list(item - given)].max(initial=0) * (shift > -1)
-        error = np.sqrt(test.error**2 + path_variances[sorted(item - given)].sum())
-        margin = min(parameters.INDEPENDENT_Z * error / abs(effect), 0.7)
-        if abs(1 + shift) < (parameters.SHIFT_TOLERANCE + understated) * max(-shift, 0) + margin:
-            costs[item] = abs(1 + shift) + _TOGGLE_COST * min(len(item ^ given), 3)
-    return sorted(costs, key=costs.__getitem__)
+    # Selectively missing values can shrink a variable's correlations, and so its predicted path.
+    tolerances = (parameters.SHIFT_TOLERANCE + understated * (set_shifts > -1)) * np.maximum(-set_shifts, 0)
+    remainders = np.abs(1 + set_shifts)
+    [indices] = (remainders < tolerances + margins).nonzero()
+    for index in indices[(remainders + toggle_costs)[indices].argsort(kind="stable")].tolist():
+        if index < 1 << len(toggles):
+            yield given.symmetric_difference(compress(toggles, _IS_TOGGLED[index].tolist()))
+        else:
+            yield sampled[index - (1 << len(toggles))]
+
+
+@cache_results
+def _predict_sets(
+    summary: Summary,
+    x: int,
+    y: int,
+    given: frozenset[int],
+    toggles: tuple[int, ...],
+    sampled: Sequence[frozenset[int]],
+    positions: tuple[int, int],
+) -> Floats:
+    """Return one column for each set of `predict_subsets`, and then for each of `sampled`.
+
+    The rows have the change of the effect, the largest of `unadjusted_shares` and the sum of the path
+    variances of the added members, and the cost of the difference from `given`.
+    """
+    starts, shares = summary.correlations.starts, summary.unadjusted_shares
+    rows = [int(starts[x]) + positions[0], int(starts[y]) + positions[1]]
+    variances = _estimate_path_variances(summary, *rows)
+    covariances, first, second = predict_subsets(summary, x, y, given, toggles, positions)
+    is_toggled, members = _IS_TOGGLED[: len(covariances), : len(toggles)], list(toggles)
+    is_added = is_toggled & np.array([item not in given for item in toggles], np.bool_)
+    figures = np.empty((4, len(covariances) + len(sampled)))
+    figures[:, : len(covariances)] = (
+        covariances,
+        (is_added * shares[members]).max(axis=1, initial=0),
+        (is_added * variances[members]).sum(axis=1),
+        is_toggled.sum(axis=1),
+    )
+    for column, item in enumerate(sampled, len(covariances)):
+        block = compute_covariances(summary.get_matrix(y, x), rows, summary.list_rows(sorted(item)))
+        added = sorted(item - given)
+        figures[:, column] = (
+            block[0, 1],
+            shares[added].max(initial=0),
+            variances[added].sum(),
+            len(item ^ given),
+        )
+    figures[0] = (figures[0] - covariances[0]) / np.sqrt(first[0] * second[0])
+    figures[3] = _TOGGLE_COST * np.minimum(figures[3], 3)
+    return figures
 
 
 def _find_imprecise_paths(summary: Summary, test: Test, is_linked: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return which neighbours of one end have too few records to confirm or exclude a link to the other."""
-    (x, y, _, _), (starts, matrix, errors) = test.key, summary.correlations
-    rows = starts[[x, y]].tolist()
-    is_suspected = (np.abs(matrix[rows]) > parameters.PRECISION_Z * errors[rows]).all(axis=0)[starts[:-1]]
-    is_imprecise = _estimate_path_variances(summary, rows) > (_MIN_PATH_ERROR_RATIO * test.error) ** 2
+    (x, y, _, _), starts = test.key, summary.correlations.starts
+    rows = int(starts[x]), int(starts[y])
+    is_suspected = _read_feature(summary, rows[0])[2] & _read_feature(summary, rows[1])[2]
+    is_imprecise = _estimate_path_variances(summary, *rows) > (_MIN_PATH_ERROR_RATIO * test.error) ** 2
     return np.asarray(is_suspected & is_imprecise & (is_linked[x] | is_linked[y]))
 
 
-def _estimate_path_variances(summary: Summary, rows: list[int]) -> Floats:
-    """Return, by variable, the error variance of the product of its correlations with the two `rows`.
+def _estimate_path_variances(summary: Summary, first: int, second: int) -> Floats:
+    """Return, by variable, the error variance of the product of its correlations with two features.
 
     It exceeds that of the pair's own test if only a small site has the variable.
     """
+    first_values, first_errors, _ = _read_feature(summary, first)
+    second_values, second_errors, _ = _read_feature(summary, second)
+    return (first_errors * second_values) ** 2 + (second_errors * first_values) ** 2
+
+
+@cache_results
+def _read_feature(summary: Summary, row: int) -> tuple[Floats, Floats, NDArray[np.bool_]]:
+    """Return by variable the correlation of its first feature, its error, and whether it may be real."""
     starts, matrix, errors = summary.correlations
+    values, own_errors = matrix[row, starts[:-1]], errors[row, starts[:-1]]
     # An unobserved pair has an infinite error.
-    products = np.minimum(errors[rows][:, starts[:-1]], 1) * matrix[rows[::-1]][:, starts[:-1]]
-    return np.asarray((products**2).sum(axis=0))
+    return values, np.minimum(own_errors, 1), np.abs(values) > parameters.PRECISION_Z * own_errors
 
 
 def _is_determined(summary: Summary, variable: int, given: frozenset[int]) -> bool:
     return any(
-        variable in (block := inputs | {derived})
-        and block - {variable} <= given
+        (variable == derived or variable in inputs)
+        and (inputs | {derived}) - {variable} <= given
         and (variable == derived or not summary.is_binary(derived))
         for derived, inputs in summary.inputs.items()
     )
-
-
-def _enumerate_subsets(
-    covariances: Floats, variables: Sequence[int], sizes: Sequence[int]
-) -> Iterator[tuple[frozenset[int], Floats]]:
-    """Yield each subset of `variables`, whose features come first, and the other features' covariances
-    given it.
-    """
-    if not variables:
-        yield frozenset(), covariances
-        return
-    size = sizes[0]
-    rest, cross = covariances[size:, size:], covariances[:size, size:]
-    yield from _enumerate_subsets(rest, variables[1:], sizes[1:])
-    slopes = cross / covariances[0, 0] if size == 1 else solve(covariances[:size, :size], cross)
-    for subset, block in _enumerate_subsets(rest - multiply(cross.T, slopes), variables[1:], sizes[1:]):
-        yield subset | {variables[0]}, block

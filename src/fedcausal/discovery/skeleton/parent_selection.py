@@ -4,16 +4,19 @@ from collections.abc import Mapping, Sequence
 from itertools import chain, compress, islice
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester, TestSteps
 from fedcausal.independence.family.verdicts import Test, TestKey, choose_test, create_key
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations, measure_adjustments
-from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.independence.moment.surrogate import (
+    measure_adjustments,
+    measure_correlation_norm,
+    measure_member_adjustments,
+)
 from fedcausal.protocol.tester import Verdict
 
 Parents = dict[int, frozenset[int]]
@@ -25,12 +28,11 @@ def list_moment_keys(
     summary: Summary, tested: Sequence[int], y: int, parents: frozenset[int]
 ) -> list[TestKey]:
     """Return the test of each of `tested` given the other `parents`, without those that only cost sites."""
-    sets = summary.cache_result(
-        (_list_moment_sets, y, parents), lambda: _list_moment_sets(summary, y, parents)
-    )
+    sets = _list_moment_sets(summary, y, parents)
     return [create_key((x, y, sets[x], None)) for x in tested]
 
 
+@cache_results
 def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list[frozenset[int]]:
     """Return the set of each variable's test."""
     members, sets = sorted(parents), [parents] * len(summary.bases)
@@ -42,23 +44,16 @@ def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list
     starts, _, errors = summary.correlations
     limits = parameters.MAX_OMITTED_Z * errors[starts[y], starts[:-1]]
 
-    def find_kept(given: list[int], tested: slice) -> NDArray[np.bool_]:
-        """Return [tested variable, member of `given`]."""
-        adjustments = np.where(is_costly[given], measure_adjustments(summary, y, given).T[tested], np.inf)
-        ranks, is_kept = adjustments.argsort(axis=1, kind="stable"), np.empty(adjustments.shape, np.bool_)
-        rows = np.arange(len(ranks))[:, None]
-        is_kept[rows, ranks] = ~(adjustments[rows, ranks].cumsum(axis=1) < limits[tested, None])
-        return is_kept
-
-    patterns = find_kept(members, slice(None)).view(f"V{len(members)}").ravel().tolist()
+    adjustments = measure_adjustments(summary, y, members).T
+    adjustments[members] = measure_member_adjustments(summary, y, members)
+    adjustments[:, ~is_costly[members]] = adjustments[members, range(len(members))] = np.inf
+    ranks, is_kept = adjustments.argsort(axis=1, kind="stable"), np.empty(adjustments.shape, np.bool_)
+    rows = np.arange(len(ranks))[:, None]
+    is_kept[rows, ranks] = ~(adjustments[rows, ranks].cumsum(axis=1) < limits[:, None])
+    is_kept[members, range(len(members))] = False
+    patterns = is_kept.view(f"V{len(members)}").ravel().tolist()
     subsets = {item: summary.add_selectors(frozenset(compress(members, item))) for item in set(patterns)}
-    sets = [subsets[item] - {x} if x in subsets[item] else subsets[item] for x, item in enumerate(patterns)]
-    for x in members:
-        given = [item for item in members if item != x]
-        if is_costly[given].any():
-            given = list(compress(given, find_kept(given, slice(x, x + 1))[0]))
-        sets[x] = summary.add_selectors(frozenset(given)) - {x}
-    return sets
+    return [subsets[item] - {x} if x in subsets[item] else subsets[item] for x, item in enumerate(patterns)]
 
 
 def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parents:
@@ -149,7 +144,7 @@ def _is_needless(moment_test: Test, family_test: Test) -> bool:
 
 
 def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:
-    return float(compute_norm(compute_correlations(summary, x, y, parents - {x})))
+    return measure_correlation_norm(summary, x, y, parents - {x}, None)
 
 
 def _trim_parents(

@@ -31,17 +31,23 @@ def select_screened_products(evidence: Evidence) -> dict[int, set[Pair]]:
     inputs = [item for item in range(size) if summary.is_binary(item) and not summary.has_follow_up(item)]
     ratios = 2 * summary.deviations / np.maximum(np.abs(1 - 2 * summary.prevalences), 1e-6)
     positions, bounds = np.argsort(evidence.order, kind="stable"), dict[tuple[int, ...], float]()
+    max_ratio = ratios[inputs].max(initial=0)
     for y in range(size):
+        # A bound needs the tests of both inputs to allow it.
+        factors = np.array(inputs, np.int64)[uppers[y, inputs] * max_ratio > _MIN_SCREENED_EFFECT]
+        factors = factors[ratios[factors] * uppers[y, factors].max(initial=0) > _MIN_SCREENED_EFFECT]
         # [a, b]: the bound that the test of a gives.
-        own = np.outer(uppers[y, inputs], ratios[inputs])
+        own = np.outer(uppers[y, factors], ratios[factors])
         own = (
-            np.minimum(own, own.T) * is_independent[y, inputs][:, None] * (uppers[np.ix_(inputs, inputs)] > 0)
+            np.minimum(own, own.T)
+            * is_independent[y, factors][:, None]
+            * (uppers[np.ix_(factors, factors)] > 0)
         )
-        for cell in np.argsort(-own, axis=None, kind="stable")[: 2 * _MAX_SCREENED_COUNT].tolist():
-            if (bound := float(own.flat[cell])) > _MIN_SCREENED_EFFECT:
-                members = (y, *(inputs[index] for index in divmod(cell, len(inputs))))
-                triple = tuple(sorted(members, key=positions.__getitem__))
-                bounds[triple] = max(bounds.get(triple, 0.0), bound)
+        cells = np.flatnonzero(own > _MIN_SCREENED_EFFECT)
+        for cell in cells[np.argsort(-own.flat[cells], kind="stable")[: 2 * _MAX_SCREENED_COUNT]].tolist():
+            members = (y, *(int(factors[index]) for index in divmod(cell, len(factors))))
+            triple = tuple(sorted(members, key=positions.__getitem__))
+            bounds[triple] = max(bounds.get(triple, 0.0), float(own.flat[cell]))
     products, count = defaultdict[int, set[Pair]](set), 0
     for first, second, child in sorted(bounds, key=lambda triple: -bounds[triple]):
         if count < _MAX_SCREENED_COUNT and len(products[child]) < _MAX_PRODUCTS_PER_CHILD:

@@ -14,9 +14,8 @@ from fedcausal.discovery.skeleton.alternatives import Neighbourhoods
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
-from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_covariances, compute_shifts
+from fedcausal.independence.moment.surrogate import compute_shifts, predict_subsets
 from fedcausal.protocol.tester import Verdict
 
 MAX_TOGGLE_COUNT = 16
@@ -58,21 +57,15 @@ def _propose_set(
     summary: Summary, test: Test, neighbourhoods: Neighbourhoods
 ) -> tuple[frozenset[int], int] | None:
     """Return the first set with a predicted effect near 0, and the number of sets of its rank or better."""
-    (x, y, given, _), starts = test.key, summary.correlations.starts
+    x, y, given, _ = test.key
     margin = parameters.INDEPENDENT_Z * test.error
     set_count = int(_MAX_CHANCE * abs(test.effect) / margin)
     if set_count < 2 or test.positions != (0, 0) or summary.inputs.keys() & {x, y}:
         return None
     toggles = rank_toggles(summary, x, y, given, neighbourhoods)
     toggles = toggles[: min(set_count.bit_length() - 1, MAX_TOGGLE_COUNT)]
-    covariances = compute_covariances(
-        summary.get_matrix(y, x),
-        [*summary.list_rows(toggles), starts[x], starts[y]],
-        summary.list_rows(sorted(given.difference(toggles))),
-    )
-    effects = _predict_effects(
-        covariances, np.diff(starts)[toggles].tolist(), [item in given for item in toggles]
-    )
+    covariances, first, second = predict_subsets(summary, x, y, given, toggles, (0, 0))
+    effects = covariances / np.sqrt(np.maximum(first * second, 1e-12))
     matches = np.flatnonzero(np.abs(effects[1:]) < margin) + 1
     if not len(matches):
         return None
@@ -93,7 +86,8 @@ def rank_toggles(
     the whole set and given the set without the common neighbours.
     """
     is_linked, is_ancestor, is_excluded = neighbourhoods
-    is_given = np.isin(np.arange(len(is_linked)), list(given))
+    is_given = np.zeros(len(is_linked), np.bool_)
+    is_given[list(given)] = True
     is_common, is_neighbour = is_linked[x] & is_linked[y], is_linked[x] | is_linked[y]
     is_toggle = np.where(
         is_given,
@@ -102,24 +96,8 @@ def rank_toggles(
     )
     is_toggle[[x, y, *summary.inputs]] = False
     reduced = given.difference(np.flatnonzero(is_common & is_toggle).tolist())
-    changes = np.maximum(*(np.abs(compute_shifts(summary, x, y, item)) for item in (given, reduced)))
+    [toggles] = is_toggle.nonzero()
+    changes = np.maximum(*(np.abs(compute_shifts(summary, x, y, item)[toggles]) for item in (given, reduced)))
     # A common neighbour is a likelier cause of an extra edge than a member, and that than another neighbour.
-    ranks = np.lexsort((-changes, ~is_neighbour, ~is_given & ~is_common, ~is_common))
-    return ranks[is_toggle[ranks]].tolist()
-
-
-def _predict_effects(covariances: Floats, sizes: Sequence[int], is_given: Sequence[bool]) -> Floats:
-    """Return the partial correlation of the last two features. Bit i of an index toggles variable i.
-
-    `covariances` starts with the features of each variable, of which `sizes` has the numbers.
-    """
-    matrices = covariances[None]
-    for size, is_member in zip(sizes, is_given, strict=True):
-        with_member = matrices
-        for _ in range(size):
-            column = with_member[:, 1:, :1]
-            slopes = column.transpose(0, 2, 1) / np.maximum(with_member[:, :1, :1], 1e-9)
-            with_member = with_member[:, 1:, 1:] - column * slopes
-        halves = matrices[:, size:, size:], with_member
-        matrices = np.concatenate(halves[::-1] if is_member else halves)
-    return matrices[:, 0, 1] / np.sqrt(np.maximum(matrices[:, 0, 0] * matrices[:, 1, 1], 1e-12))
+    priorities = (4 * is_common + 2 * (is_given | is_common) + is_neighbour)[toggles]
+    return toggles[np.lexsort((-changes, -priorities))].tolist()

@@ -1,15 +1,14 @@
 """Rules out the challenges that the tests given the parents already contradict."""
 
-from collections.abc import Mapping
-
-import numpy as np
+import math
+from collections.abc import Iterator, Mapping
+from itertools import islice
 
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
-from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.independence.moment.surrogate import compute_shifts, measure_correlation_norm
 from fedcausal.protocol.tester import Verdict
 
 # One fact can come from a wrong order, or be a cancellation itself.
@@ -41,11 +40,8 @@ def remove_refuted_rivals(
         ):
             continue
         if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
-            correlations = compute_correlations(summary, x, rival, parents)
-            similarity = min(
-                float(compute_norm(correlations[min(edge.positions[0], len(correlations) - 1)])), 1.0
-            )
-            remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * np.sqrt(1 - similarity**2)
+            similarity = min(measure_correlation_norm(summary, x, rival, parents, edge.positions[0]), 1.0)
+            remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(1 - similarity**2)
             if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
     for derived in sorted(given - refuted - parents):
@@ -67,22 +63,22 @@ def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders
     if orders.edge_shares[x, y] < 1:
         return False
 
-    def count_witnesses(variable: int, end: int, is_given: bool) -> int:
-        causes = set(np.flatnonzero(orders.is_parent[:, variable].all(axis=0)).tolist()) - {x, y}
+    def list_witnesses(variable: int, end: int, is_given: bool) -> Iterator[Test]:
+        causes = orders.certain_causes[variable] - {x, y}
         own_tests = [tests.get((cause, end)) or tests[end, cause] for cause in sorted(causes)]
-        return sum(
-            is_witness(summary, test, variable)
-            for test in own_tests
-            if (variable in test.key.given) == is_given
-        )
+        own_tests = [test for test in own_tests if (variable in test.key.given) == is_given]
+        return (test for test in own_tests if is_witness(summary, test, variable))
+
+    def has_enough(facts: Iterator[object]) -> bool:
+        return len(list(islice(facts, _MIN_FACT_COUNT))) == _MIN_FACT_COUNT
 
     for variable in sorted(given - parents):
-        counts = [count_witnesses(variable, end, False) for end in (x, y)] if (y, variable) in tests else [0]
-        if min(counts) >= _MIN_FACT_COUNT:
+        if (y, variable) in tests and all(has_enough(list_witnesses(variable, end, False)) for end in (x, y)):
             return True
-    is_cause = np.asarray(orders.is_parent[:, [x, y]].all(axis=(0, 1)))
-    omitted_count = sum(bool(is_cause[item] or count_witnesses(item, y, True)) for item in parents - given)
-    return omitted_count >= _MIN_FACT_COUNT
+    causes = orders.certain_causes[x] & orders.certain_causes[y]
+    return has_enough(
+        item for item in parents - given if item in causes or any(list_witnesses(item, y, True))
+    )
 
 
 def is_witness(summary: Summary, test: Test, variable: int) -> bool:
@@ -97,7 +93,7 @@ def is_witness(summary: Summary, test: Test, variable: int) -> bool:
 def is_predicted(summary: Summary, test: Test) -> bool:
     """Return whether the pooled matrix, and so the order sampler, agrees with the moment test `test`."""
     x, y, given, _ = test.key
-    difference = compute_norm(compute_correlations(summary, x, y, given)) - abs(test.effect)
+    difference = measure_correlation_norm(summary, x, y, given, None) - abs(test.effect)
     return bool(
         abs(difference) < _PREDICTION_TOLERANCE * abs(test.effect) + parameters.PRECISION_Z * test.error
     )

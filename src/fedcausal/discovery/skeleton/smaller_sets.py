@@ -6,6 +6,7 @@ That happens if no site holds the pair with all parents, if few records do, or i
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 
 # The number of sites, from the largest, whose variables each give a set.
@@ -30,6 +31,7 @@ def list_smaller_sets(
     return list(dict.fromkeys([frozenset(), *sets]))
 
 
+@cache_results
 def _select_members(summary: Summary, x: int, y: int, pool: tuple[int, ...]) -> frozenset[int]:
     """Add the feature of `pool` that leaves the least partial covariance, until that is within its error."""
     starts, _, errors = summary.correlations

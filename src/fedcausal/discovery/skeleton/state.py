@@ -1,6 +1,7 @@
 """The problem that the orientation works on, and its requests for tests."""
 
 from collections.abc import Generator
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import NamedTuple, TypeVar
 
@@ -46,6 +47,8 @@ class Problem:
     is_irregular: NDArray[np.bool_]
     max_depth: int
     allows_confounding: bool
+    # Its threads have no effect on any result.
+    pool: Executor | None = None
 
     @property
     def word_count(self) -> int:

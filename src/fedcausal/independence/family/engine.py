@@ -7,7 +7,7 @@ its own regressions that has the same child and the test's variables, and is oth
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import count, groupby
 from typing import NamedTuple
 
@@ -58,6 +58,8 @@ class FittedRegression:
     # One for each response.
     fits: list[FamilyFit]
     table: TableFit | None = None
+    # By tested variable and set: the records that no other plan contributes to.
+    records: dict[tuple[int, frozenset[int]], bytes] = field(default_factory=dict)
 
 
 class _Source(NamedTuple):
@@ -171,11 +173,24 @@ class FamilyEngine:
         return fits[0].term_effects if fits else {}
 
     def compute_records(self, batch: TestBatch) -> Records:
-        records, keys = np.zeros(len(batch), RECORD_DTYPE), list(self._list_keys(batch))
-        for start in range(0, len(keys), _MAX_BATCH_SIZE):
-            decisions, estimates = self._decide_features(keys[start : start + _MAX_BATCH_SIZE])
-            records[start + decisions.rows] = self._build_records(decisions, estimates)
-        return records
+        keys = list(self._list_keys(batch))
+        # The next round and the search repeat the tests of a round.
+        slots = [
+            (self.regressions[key.regression].records, (key.x, key.given))
+            if key and key.regression is not None and not self._other_plans
+            else ({}, (0, frozenset[int]()))
+            for key in keys
+        ]
+        new_rows = [row for row, (cache, name) in enumerate(slots) if name not in cache]
+        for start in range(0, len(new_rows), _MAX_BATCH_SIZE):
+            rows = new_rows[start : start + _MAX_BATCH_SIZE]
+            decisions, estimates = self._decide_features([keys[row] for row in rows])
+            records = np.zeros(len(rows), RECORD_DTYPE)
+            records[decisions.rows] = self._build_records(decisions, estimates)
+            for row, record in zip(rows, records.view(f"V{RECORD_DTYPE.itemsize}").tolist(), strict=True):
+                cache, name = slots[row]
+                cache[name] = record
+        return np.frombuffer(bytearray().join([cache[name] for cache, name in slots]), RECORD_DTYPE)
 
     def describe_batch(
         self, batch: TestBatch, named_keys: Sequence[graph_document.TestKey]

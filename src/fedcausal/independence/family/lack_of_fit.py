@@ -10,8 +10,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.damping import Pool
 from fedcausal.independence.family.terms import IndexedFamily, is_strong_product
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_correlations, compute_shifts
-from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.independence.moment.surrogate import compute_shifts, measure_correlation_norm
 
 # Bounds the factor by which the products of a family are extrapolated to those that it omits.
 _MAX_OMITTED_PRODUCT_RATIO = 10.0
@@ -39,8 +38,6 @@ class LackOfFit:
 
     def __init__(self, summary: Summary, family: IndexedFamily) -> None:
         self._summary, self._family = summary, family
-        # By conditioner and set.
-        self._child_correlations: dict[tuple[int, frozenset[int]], float] = {}
 
     @cached_property
     def _groups(self) -> _TermGroups:
@@ -138,11 +135,9 @@ class LackOfFit:
             share = family.bases[item].omitted_share
             if not family.bases[item].is_truncated or share < _MIN_OMITTED_SHARE:
                 continue
-            if (item, given) not in self._child_correlations:
-                self._child_correlations[item, given] = self._measure_correlation(child, item, given)
             first, second = (
-                self._measure_correlation(variable, item, given),
-                self._child_correlations[item, given],
+                min(measure_correlation_norm(summary, end, item, given - {item}, 0), 0.95)
+                for end in (variable, child)
             )
             path = share * first * second / math.sqrt((1 - first**2) * (1 - second**2))
             if not summary.is_categorical(item):
@@ -151,10 +146,6 @@ class LackOfFit:
                 # Where most records have a merged level, the few others say little about its effect.
                 total += parameters.MERGED_LEVEL_RATIO * path + (share / (1 + share)) ** 2
         return total
-
-    def _measure_correlation(self, end: int, member: int, given: frozenset[int]) -> float:
-        correlations = compute_correlations(self._summary, end, member, given - {member})
-        return min(float(compute_norm(correlations[0])), 0.95)
 
     def predict_damped_path(self, pool: Pool, adjusted: Sequence[int]) -> float:
         """Return the variance that the damped contrasts of irregular conditioners add to the linear

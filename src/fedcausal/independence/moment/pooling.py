@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +23,8 @@ from fedcausal.protocol.tester import Correlations
 _MAX_DIRECTION_COUNT = 64
 # Of all variables together. The pooled matrices take about 50 bytes for each pair of slots.
 _MAX_SLOT_COUNT = 4096
+# Bounds the projections in memory, of 8 bytes for each pair of slots.
+_PROJECTION_COUNT = 8
 
 
 class _Projection(NamedTuple):
@@ -35,8 +38,10 @@ class _Projection(NamedTuple):
 class CorrelationPool:
     """A variable's pooled features are the polynomials or level contrasts that others depend on most."""
 
-    def __init__(self, strata: Sequence[Moments], slot_counts: SlotCounts) -> None:
-        self._strata = strata
+    def __init__(
+        self, strata: Sequence[Moments], slot_counts: SlotCounts, pool: Executor | None = None
+    ) -> None:
+        self._strata, self._map = strata, pool.map if pool else map
         counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
         is_curved = counts > slot_counts.primary
         selections = _select_slots(strata, counts, is_curved)
@@ -65,10 +70,16 @@ class CorrelationPool:
             loadings[start : start + len(rows), : rows.shape[1]] = rows
         owners = np.repeat(np.arange(len(directions)), np.diff(starts))
         sums = np.zeros((2, starts[-1], starts[-1]))
-        for moments in self._strata:
+
+        def project_stratum(moments: Moments) -> _Projection:
             features = np.flatnonzero(moments.positions[owners] != ABSENT)
-            projection = _project(moments, moments.positions[owners[features]], loadings[features])
-            _add_stratum(_Projection(features, *projection), sums)
+            return _Projection(
+                features, *_project(moments, moments.positions[owners[features]], loadings[features])
+            )
+
+        for start in range(0, len(self._strata), _PROJECTION_COUNT):
+            for projection in self._map(project_stratum, self._strata[start : start + _PROJECTION_COUNT]):
+                _add_stratum(projection, sums)
         return Correlations(starts, *_divide_sums(sums, starts))
 
 

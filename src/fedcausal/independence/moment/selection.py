@@ -80,7 +80,8 @@ def correct_selection(
 
 
 def _list_features(covariances: Covariances, variables: Sequence[int]) -> Indices:
-    return np.concatenate([np.arange(*covariances.starts[index : index + 2]) for index in variables])
+    starts = covariances.starts
+    return np.array([row for index in variables for row in range(starts[index], starts[index + 1])], np.int64)
 
 
 def _compute_norms(covariances: Covariances, squares: Floats) -> Floats:
@@ -122,13 +123,15 @@ def _group_variables(covariances: Covariances, variables: Sequence[int]) -> list
 def _select_anchors(covariances: Covariances, shifts: Floats) -> list[int]:
     """Return the variables with the largest shifts, without any that nearly repeats those before it."""
     anchors: list[int] = []
+    sizes, feature_count = np.diff(covariances.starts).tolist(), 0
     for variable in np.argsort(-shifts, kind="stable")[: np.count_nonzero(shifts)].tolist():
-        features = _list_features(covariances, [*anchors, variable])
-        if anchors and len(features) > _MAX_ANCHOR_FEATURE_COUNT:
+        if anchors and feature_count + sizes[variable] > _MAX_ANCHOR_FEATURE_COUNT:
             continue
-        scales = compute_whitening(covariances.matrix[np.ix_(features, features)]).diagonal()
+        features = _list_features(covariances, [*anchors, variable])
+        scales = compute_whitening(covariances.matrix[features[:, None], features]).diagonal()
         if MIN_SELECTED_VARIANCE * scales.max() < 1:
             anchors.append(variable)
+            feature_count = len(features)
     return anchors
 
 

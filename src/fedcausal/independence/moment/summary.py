@@ -1,11 +1,11 @@
 """What the plan uses of the first round: pooled correlations, feature bases, and who has which variables."""
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,12 +13,14 @@ from numpy.typing import NDArray
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, add_outcome_scale, build_basis
+from fedcausal.independence.moment.complete_cases import count_complete_cases
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.moments import ABSENT
 from fedcausal.independence.moment.omitted_shares import pool_omitted_shares
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
+from fedcausal.independence.moment.result_cache import ResultCache, cache_results
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
 from fedcausal.independence.records import coarsen_values
 from fedcausal.numerics.linear_algebra import multiply, solve
@@ -40,10 +42,6 @@ _MIN_MASK_CORRELATION = 0.7
 _MAX_TRUNCATED_SHARE = 0.8
 # An effect is notable from this log odds ratio, or from this partial correlation if that is less.
 _NOTABLE_LOG_ODDS, NOTABLE_CORRELATION = 0.26, 0.05
-# A plan and its search cache about 6.
-_MAX_RESULTS_PER_VARIABLE = 20
-
-Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -67,15 +65,7 @@ class Summary:
     square_correlations: Floats
     # By stratum.
     row_counts: Floats
-    _results: dict[Hashable, Any] = field(default_factory=dict, init=False, repr=False, compare=False)
-
-    def cache_result(self, key: Hashable, compute: Callable[[], Result]) -> Result:
-        """Return `compute()`, a function of the summary and `key` that a plan and its searches all need."""
-        if (result := self._results.get(key)) is None:
-            if len(self._results) > _MAX_RESULTS_PER_VARIABLE * len(self.bases):
-                self._results.clear()
-            result = self._results[key] = compute()
-        return result
+    results: ResultCache = field(default_factory=ResultCache, init=False, repr=False, compare=False)
 
     @cached_property
     def deviations(self) -> Floats:
@@ -130,7 +120,8 @@ class Summary:
         return np.maximum(parameters.MOMENT_PATH_RATIO * missing_shares, has_shapes)
 
     @cached_property
-    def _subgroup_matrices(self) -> dict[int, Floats]:
+    def subgroup_matrices(self) -> dict[int, Floats]:
+        """By variable with a selector: the pooled correlations within its subgroup."""
         starts, matrix, errors = self.correlations
         members = defaultdict(list)
         for item in self.dictionary.subgroups:
@@ -154,6 +145,10 @@ class Summary:
     def _count_ranks(self) -> list[tuple[float, int]]:
         return [(float(self.pair_counts[:, item, item].sum()), item) for item in range(len(self.bases))]
 
+    @cached_property
+    def _subgroup_variables(self) -> frozenset[int]:
+        return frozenset(self.selectors)
+
     def select_variables(self, variables: Sequence[int]) -> "Summary":
         """Return the summary of the ascending `variables`, whose positions become their indices."""
         if len(variables) == len(self.bases):
@@ -165,7 +160,7 @@ class Summary:
             self.correlations.select_variables(variables),
             self.order_correlations.select_variables(variables),
             self.prevalences[list(variables)],
-            self.pair_counts[:, cells[0], cells[1]],
+            np.ascontiguousarray(self.pair_counts[:, cells[0], cells[1]]),
             self.subgroup_shares[cells],
             self.mean_shifts[cells],
             self.square_correlations[cells],
@@ -174,8 +169,10 @@ class Summary:
 
     def get_matrix(self, *variables: int) -> Floats:
         """Return the pooled correlations, within the subgroup of the first of `variables` that has one."""
-        matrices = self._subgroup_matrices
-        return next((matrices[item] for item in variables if item in matrices), self.correlations.matrix)
+        for item in variables:
+            if item in self.selectors:
+                return self.subgroup_matrices[item]
+        return self.correlations.matrix
 
     def has_shapes(self, variable: int) -> bool:
         return self.bases[variable].main_count > 1 and not self.is_categorical(variable)
@@ -194,7 +191,9 @@ class Summary:
 
     def add_selectors(self, variables: frozenset[int]) -> frozenset[int]:
         """A subgroup's variable reveals its selector, so a set that has one has the other."""
-        while added := {self.selectors[item] for item in variables if item in self.selectors} - variables:
+        while not variables.isdisjoint(self._subgroup_variables) and (
+            added := {self.selectors[item] for item in variables if item in self.selectors} - variables
+        ):
             variables |= added
         return variables
 
@@ -223,10 +222,12 @@ class Summary:
 
     def estimate_row_count(self, variables: Iterable[int]) -> float:
         """Estimate the complete cases: each variable is observed as often as with its best predecessor."""
-        members = sorted(variables, key=self._count_ranks.__getitem__)
-        counts = self.pair_counts[:, np.array(members)[:, None], members]
-        shares = np.minimum(counts / np.maximum(counts.diagonal(axis1=1, axis2=2), 1)[:, :, None], 1)
-        return float(multiply(counts[:, 0, 0], np.triu(shares, 1).max(axis=1)[:, 1:].prod(axis=1)))
+        return self._count_complete_cases(frozenset(variables))
+
+    @cache_results
+    def _count_complete_cases(self, variables: frozenset[int]) -> float:
+        members = np.array(sorted(variables, key=self._count_ranks.__getitem__))
+        return float(count_complete_cases(self.pair_counts, members))
 
 
 def read_marginals(engine: "TestEngine", stratum_index: int) -> dict[int, Marginal]:
@@ -262,10 +263,11 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
             marginals[variable].append(marginal)
     subgroup_shares = (applicable_counts + 1) / (pair_counts.sum(axis=0) + 1)
 
-    pool = CorrelationPool(engine.moments, engine.slot_counts)
+    pool = CorrelationPool(engine.moments, engine.slot_counts, engine.pool)
     order_correlations = _insert_shapes(
         pool.average_strata(pool.directions), pool.directions, learned, subgroup_shares
     )
+    order_matrix = engine.pool.submit(repair_matrix, order_correlations.matrix, order_correlations.errors)
     # The slot of a categorical variable with two levels is its level 0. One with more keeps its directions.
     signs = [1 if item.type != "categorical" else -(len(item.levels) == 2) for item in dictionary.variables]
 
@@ -276,7 +278,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
     tested_degrees = np.minimum(engine.slot_counts.target, TESTED_DEGREE).tolist()
     directions = list_directions(_select_degrees(pool.average_strata(list_directions(tested_degrees))))
     correlations = _insert_shapes(pool.average_strata(directions), directions, learned, subgroup_shares)
-    order_matrix = repair_matrix(order_correlations.matrix, order_correlations.errors)
+    matrix = engine.pool.submit(repair_matrix, correlations.matrix, correlations.errors)
     level_shares = [counts / counts.sum() for counts in level_counts]
     omitted_shares = pool_omitted_shares(dictionary, engine.strata, engine.moments, engine.marginal_answers)
     prevalences = np.array([shares[1] if len(shares) == 2 else np.nan for shares in level_shares])
@@ -293,8 +295,10 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
     return Summary(
         dictionary,
         list(map(add_outcome_scale, bases, marginals)),
-        correlations._replace(matrix=repair_matrix(correlations.matrix, correlations.errors)),
-        order_correlations._replace(matrix=order_matrix + MIN_RESIDUAL_VARIANCE * np.eye(len(order_matrix))),
+        correlations._replace(matrix=matrix.result()),
+        order_correlations._replace(
+            matrix=order_matrix.result() + MIN_RESIDUAL_VARIANCE * np.eye(len(order_correlations.matrix))
+        ),
         prevalences,
         pair_counts,
         subgroup_shares,

@@ -1,12 +1,20 @@
 """Predicts from the pooled correlations how a test changes with its conditioning set. It decides nothing."""
 
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.numerics.conditioning import condition_features, regress_features
+from fedcausal.numerics.conditioning import (
+    condition_features,
+    condition_subsets,
+    measure_shifts,
+    regress_features,
+)
+from fedcausal.numerics.linear_algebra import compute_norm
 
 
 def compute_covariances(matrix: Floats, rows: Sequence[int], conditioners: Sequence[int]) -> Floats:
@@ -30,6 +38,17 @@ def compute_correlations(summary: Summary, x: int, y: int, given: Iterable[int])
     return covariances[:count, count:] / (deviations[:count, None] * deviations[count:])
 
 
+@cache_results
+def measure_correlation_norm(
+    summary: Summary, x: int, y: int, given: frozenset[int], position: int | None
+) -> float:
+    """Return the norm of `compute_correlations`, or of its row `position`, which is at most the last one."""
+    correlations = compute_correlations(summary, x, y, given)
+    return float(
+        compute_norm(correlations if position is None else correlations[min(position, len(correlations) - 1)])
+    )
+
+
 def compute_shifts(
     summary: Summary, x: int, y: int, given: frozenset[int], positions: tuple[int, int] = (0, 0)
 ) -> Floats:
@@ -38,25 +57,62 @@ def compute_shifts(
 
     The residual variances are held fixed. The shift of a variable with several features is the sum of theirs.
     """
-    starts, matrix = summary.correlations.starts, summary.get_matrix(y, x)
-    rows, conditioners = (
-        [starts[x] + positions[0], starts[y] + positions[1]],
-        summary.list_rows(sorted(given)),
+    return _compute_shifts(summary, x, y, given, positions)
+
+
+@cache_results
+def _compute_shifts(
+    summary: Summary, x: int, y: int, given: frozenset[int], positions: tuple[int, int]
+) -> Floats:
+    starts, conditioners = summary.correlations.starts, summary.list_rows(sorted(given))
+    indices = np.array([*conditioners, starts[x] + positions[0], starts[y] + positions[1]])
+    return measure_shifts(summary.get_matrix(y, x), starts, indices)
+
+
+def predict_subsets(
+    summary: Summary,
+    x: int,
+    y: int,
+    given: frozenset[int],
+    toggles: Sequence[int],
+    positions: tuple[int, int],
+) -> Floats:
+    """Return as rows the covariance and the variances of the pair's features at `positions`, for each set.
+
+    Bit i of a set's index is 1 if it differs from `given` in `toggles[i]`.
+    """
+    starts, conditioners = summary.correlations.starts, summary.list_rows(sorted(given.difference(toggles)))
+    rows = [*summary.list_rows(toggles), starts[x] + positions[0], starts[y] + positions[1]]
+    return condition_subsets(
+        compute_covariances(summary.get_matrix(y, x), rows, conditioners),
+        np.array([starts[item + 1] - starts[item] for item in toggles], np.int64),
+        np.array([item in given for item in toggles], np.bool_),
     )
-    precisions, slopes, variances, (first, second) = _regress_features(matrix, conditioners, rows)
-    shifts = -first * second / np.maximum(variances, 1e-6)
-    shifts[conditioners] = slopes[:, rows[0]] * slopes[:, rows[1]] / precisions
-    return np.add.reduceat(shifts, starts[:-1]) / np.sqrt(first[rows[0]] * second[rows[1]])
 
 
 def measure_adjustments(summary: Summary, y: int, given: Sequence[int]) -> Floats:
     """Return [member, x]: about how much each member of `given` adjusts the correlation of any x with `y`."""
-    starts = summary.correlations.starts
-    precisions, slopes, variances, _ = _regress_features(summary.get_matrix(y), summary.list_rows(given))
-    slopes = np.abs(slopes) / np.sqrt(np.maximum(variances, 1e-6))
-    shifts = slopes * (slopes[:, summary.list_rows([y])].max(axis=1) / precisions)[:, None]
+    starts, matrix = summary.correlations.starts, summary.get_matrix(y)
+    shifts = _measure_feature_adjustments(matrix, summary.list_rows([y]), summary.list_rows(given))
     member_starts = np.cumsum([0, *np.diff(starts)[list(given)]])[:-1]
     return np.maximum.reduceat(np.add.reduceat(shifts, member_starts), starts[:-1], axis=1)
+
+
+def measure_member_adjustments(summary: Summary, y: int, members: Sequence[int]) -> Floats:
+    """Return [x, member]: like `measure_adjustments` for each x of `members`, given the others."""
+    rows, sizes = summary.list_rows([*members, y]), np.diff(summary.correlations.starts)[list(members)]
+    matrix, starts = summary.get_matrix(y).take(rows, axis=0).take(rows, axis=1), np.append(0, sizes.cumsum())
+    shifts, responses = np.zeros((starts[-1], starts[-1])), list(range(starts[-1], len(rows)))
+    for start, stop in pairwise(starts.tolist()):
+        others = [*range(start), *range(stop, len(shifts))]
+        shifts[others, start:stop] = _measure_feature_adjustments(matrix, responses, others)[:, start:stop]
+    return np.maximum.reduceat(np.add.reduceat(shifts, starts[:-1]), starts[:-1], axis=1).T
+
+
+def _measure_feature_adjustments(matrix: Floats, responses: list[int], conditioners: list[int]) -> Floats:
+    precisions, slopes, variances, _ = _regress_features(matrix, conditioners)
+    slopes = np.abs(slopes) / np.sqrt(np.maximum(variances, 1e-6))
+    return np.asarray(slopes * (slopes[:, responses].max(axis=1) / precisions)[:, None])
 
 
 def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -> Floats:
@@ -71,6 +127,7 @@ def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -
     return np.asarray((variances / matrix.diagonal())[starts[:-1]].clip(1e-4, 1))
 
 
+@cache_results
 def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Floats:
     """Return by variable the norm of its features' partial correlations with the main features of `y`,
     given the rest of `given`.
