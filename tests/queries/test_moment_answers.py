@@ -13,8 +13,8 @@ from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.features import FEATURE_UNIT, NO_MASK, OBSERVED_MASK, FeatureMap, build_feature_maps
 from fedcausal.queries.marginal.answer import NoiseScales, decode_marginals, encode_marginals
 from fedcausal.queries.moment.gram import FeatureReader
-from fedcausal.queries.moment.gram_plan import plan_gram
 from fedcausal.queries.moment.norm_bound import NormBound
+from fedcausal.queries.moment.run_plan import plan_runs
 from testbed.moment_studies import (
     answer_queries,
     build_table,
@@ -113,7 +113,7 @@ def test_gram_of_mostly_missing_panels_equals_integer_arithmetic(dense_count):
 
     gram, _ = reader.compute_sums(bound, thread_count=2)
 
-    assert len(plan_gram(list(tables), codes[:, :4096] != MISSING_CODE).group_stops) > 2
+    assert plan_runs(list(tables), codes[:, :5000].astype(np.uint16))
     np.testing.assert_array_equal(gram, (records @ records.T)[np.tril_indices(len(records))])
 
 

@@ -4,20 +4,24 @@ Every operation is one IEEE or integer operation for each lane, in portable LLVM
 same bits on any processor. A scalar operand is converted and broadcast. Nothing checks array bounds.
 """
 
+import math
 import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
+import numpy as np
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+from numpy.typing import DTypeLike, NDArray
 
 from fedcausal.numerics.kernels import CPU_FEATURES
 
 # The int16 values of one register. Wider vectors would spill the 16 registers of AVX2. No sum depends on it.
 REGISTER_LANE_COUNT = 32 if "+avx512bw" in CPU_FEATURES else 16
 LANE_COUNT = 2 * REGISTER_LANE_COUNT
+CACHE_LINE_SIZE = 64
 
 # The annotation of a value of either type.
 Lanes = Any
@@ -39,6 +43,14 @@ class _LanesModel(models.PrimitiveModel):
 FLOAT_LANES, SHORT_LANES = _LanesType(types.float32), _LanesType(types.uint16)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _SHORTS, _INTEGERS = (ir.VectorType(ir.IntType(width), LANE_COUNT) for width in (16, 32))
+
+
+def allocate_aligned(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
+    """Return zeros that start on a cache line."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    memory = np.zeros(size + CACHE_LINE_SIZE, np.uint8)
+    start = -memory.ctypes.data % CACHE_LINE_SIZE
+    return memory[start : start + size].view(dtype).reshape(shape)
 
 
 def broadcast_value(builder: Any, scalar: Any, lane_count: int = LANE_COUNT) -> Any:

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
+from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.dictionary import Dictionary
 
 # By variable: its selector, and for each level of the selector whether it is outside the subgroup.
@@ -45,7 +46,7 @@ class SubgroupTable:
         columns = self.source.read_block(block_index, variable_names)
         states = self.read_states(block_index, variable_names)
         return [
-            _remove_values(column, states[name] != INSIDE) if name in states else column
+            _remove_values(column, states[name]) if name in states else column
             for name, column in zip(variable_names, columns, strict=True)
         ]
 
@@ -57,17 +58,29 @@ class SubgroupTable:
         selector_names = sorted({selector for selector, _ in selectors.values()})
         codes = dict(zip(selector_names, self.source.read_block(block_index, selector_names), strict=True))
         inherited, states = self.read_states(block_index, selector_names), {}
+        # Most variables share a few subgroups.
+        by_subgroup: dict[tuple[str, bytes], NDArray[np.uint8]] = {}
         for name, (selector, is_outside) in selectors.items():
-            by_code = np.full(MISSING_CODE + 1, UNKNOWN, np.uint8)
-            by_code[: len(is_outside)] = np.where(is_outside, OUTSIDE, INSIDE)
-            states[name] = by_code.take(codes[selector])
-            if selector in inherited:
-                states[name] = np.where(inherited[selector] == INSIDE, states[name], inherited[selector])
+            if (key := (selector, is_outside.tobytes())) not in by_subgroup:
+                by_code = np.full(MISSING_CODE + 1, UNKNOWN, np.uint8)
+                by_code[: len(is_outside)] = np.where(is_outside, OUTSIDE, INSIDE)
+                own = by_code.take(codes[selector])
+                if selector in inherited:
+                    own = np.where(inherited[selector] == INSIDE, own, inherited[selector])
+                by_subgroup[key] = own
+            states[name] = by_subgroup[key]
         return states
 
 
-def _remove_values(column: Column, is_removed: NDArray[np.bool_]) -> Column:
-    missing_value = np.uint8(MISSING_CODE) if column.dtype == np.uint8 else np.float32(np.nan)
-    result = np.where(is_removed, missing_value, column)
+def _remove_values(column: Column, states: NDArray[np.uint8]) -> Column:
+    result = np.array(column)
+    _replace_outside(result, states, np.uint8(MISSING_CODE) if column.itemsize == 1 else np.float32(np.nan))
     result.flags.writeable = False
     return result
+
+
+@compile_cached()
+def _replace_outside(column: Column, states: NDArray[np.uint8], missing_value: float) -> None:
+    """`np.where` branches on each record, which takes 20 times as long for a subgroup such as one sex."""
+    for row in range(len(column)):
+        column[row] = column[row] if states[row] == INSIDE else missing_value

@@ -11,22 +11,23 @@ from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.encoder import GROUP_BYTES, BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
-from fedcausal.queries.moment.gram_plan import plan_gram
+from fedcausal.queries.moment import runs
 from fedcausal.queries.moment.norm_bound import NORM_BIN_COUNT, NormBound, count_squared_norms
 from fedcausal.queries.moment.pair_counts import count_pairs
 from fedcausal.queries.moment.panels import (
     PANEL_WIDTH,
     add_products,
     add_segments,
-    add_sparse_products,
     allocate_panels,
     allocate_tiles,
     pack_triangle,
+    plan_segments,
 )
+from fedcausal.queries.moment.run_plan import pack_totals, plan_runs
 from fedcausal.queries.passes import sum_over_blocks
 
-# The records from which the Gram pass learns which variables are missing together.
-_SAMPLE_ROW_COUNT = 4096
+# Above any squared norm. It is added to that of a record with a feature that is too large for `runs`.
+_LARGE_FEATURE_FLAG = 2**48
 
 
 class FeatureReader:
@@ -72,38 +73,38 @@ class FeatureReader:
         They are the Gram matrix of the scaled records, and the number of records that have each pair of
         the variables with features.
         """
-        sample = self._encoder.encode_block(0)[:, :_SAMPLE_ROW_COUNT]
-        plan = plan_gram(self._tables, np.take_along_axis(self._squared_norms, sample, axis=1) > 0)
-        max_magnitude = int(np.abs(plan.lookups.view(np.int16)).max(initial=FEATURE_UNIT))
+        plan = plan_runs(self._tables, self._encoder.encode_block(0))
+        segments, lookups = plan_segments(self._tables)
+        max_magnitude = int(np.abs(lookups.view(np.int16)).max(initial=FEATURE_UNIT))
         max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
+        flagged_norms = self._squared_norms.copy()
+        for norms, table in zip(flagged_norms, self._tables, strict=True):
+            norms[np.flatnonzero((np.abs(table) > runs.MAX_MAGNITUDE).any(axis=0))] += _LARGE_FEATURE_FLAG
+        needs_norms = bound.threshold < self.max_squared_norm or flagged_norms.max() >= _LARGE_FEATURE_FLAG
         pair_count = len(self._missing_codes) * (len(self._missing_codes) + 1) // 2
 
         def sum_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
-            panels = allocate_panels(PANEL_WIDTH * plan.group_stops[-1], max_magnitude)
-            scratch = allocate_panels(
-                PANEL_WIDTH * (1 + np.diff(plan.group_stops).max(initial=0)), max_magnitude
-            )
+            panels = allocate_panels(self.feature_count, max_magnitude)
             tiles, pair_counts = allocate_tiles(len(panels)), np.zeros(pair_count, np.int64)
+            workspace = runs.allocate_workspace(plan.program) if plan else None
             for block_index in block_indices:
                 codes = self._encoder.encode_block(block_index)
-                squared_norms = np.zeros(codes.shape[1], np.int64)
-                if bound.threshold < self.max_squared_norm:
-                    squared_norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, self._squared_norms)
-                _add_block(
-                    codes,
-                    squared_norms,
-                    bound,
-                    plan.segments,
-                    plan.lookups,
-                    plan.group_stops,
-                    panels,
-                    scratch,
-                    tiles,
-                )
                 count_pairs(codes, self._missing_codes, pair_counts)
-            return np.append(pack_triangle(tiles, plan.positions), pair_counts)
+                norms = np.zeros(codes.shape[1], np.int64)
+                if needs_norms:
+                    norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, flagged_norms)
+                if plan:
+                    # The features of a scaled record are no lookups, so it needs the dense kernel.
+                    is_dense = norms > bound.threshold
+                    runs.add_block(plan.program, codes, is_dense, workspace)
+                    codes, norms = codes.compress(is_dense, axis=1), norms[is_dense]
+                _add_block(codes, norms % _LARGE_FEATURE_FLAG, bound, segments, lookups, panels, tiles)
+            gram = pack_triangle(tiles, np.arange(self.feature_count))
+            if plan and workspace:
+                gram += pack_totals(plan, workspace.totals)
+            return np.append(gram, pair_counts)
 
-        thread_bytes = self._encoder.working_bytes + 12 * self.feature_count * (self.feature_count + 256)
+        thread_bytes = self._encoder.working_bytes + 20 * self.feature_count * (self.feature_count + 512)
         sums = sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
         return sums[:-pair_count], sums[-pair_count:]
 
@@ -125,9 +126,7 @@ def _add_block(
     bound: NormBound,
     segments: NDArray[np.intp],
     lookups: NDArray[np.int64],
-    group_stops: NDArray[np.intp],
     panels: NDArray[np.int16],
-    scratch: NDArray[np.int16],
     tiles: NDArray[np.int64],
 ) -> None:
     for start in range(0, len(squared_norms), 2 * panels.shape[1]):
@@ -155,8 +154,4 @@ def _add_block(
                     for lane in range(PANEL_WIDTH):
                         value = panels[index, row // 2, lane, row % 2]
                         panels[index, row // 2, lane, row % 2] = np.int16(value * factor)
-        add_products(panels[: group_stops[0]], (row_count + 1) // 2, tiles)
-        for index in range(1, len(group_stops)):
-            add_sparse_products(
-                panels[: group_stops[index]], group_stops[index - 1], row_count, scratch, tiles
-            )
+        add_products(panels, (row_count + 1) // 2, tiles)

@@ -7,6 +7,7 @@ A panel holds PANEL_WIDTH features of a chunk of records, with the shape (record
 A tile is the PANEL_WIDTH x PANEL_WIDTH product of two panels.
 """
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -16,11 +17,12 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import borrow_arrays
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.numerics.simd import (
+    CACHE_LINE_SIZE,
     REGISTER_LANE_COUNT,
     add_paired_products,
+    allocate_aligned,
     broadcast_value,
     emit_prefetch,
     get_array_data,
@@ -30,7 +32,6 @@ from fedcausal.numerics.simd import (
 PANEL_WIDTH = 16
 # One panel then takes half of a 32 KB first-level cache.
 _MAX_PAIR_COUNT = 256
-_CACHE_LINE_SIZE = 64
 # The int16 features that one int64 table lookup gives.
 SEGMENT_WIDTH = 4
 
@@ -42,16 +43,32 @@ _TOTALS = ir.VectorType(ir.IntType(64), PANEL_WIDTH)
 def allocate_panels(feature_count: int, max_magnitude: int) -> NDArray[np.int16]:
     """Return zeroed panels for as many records as int32 sums can hold without overflow."""
     pair_count = min(_MAX_PAIR_COUNT, (2**31 - 1) // (2 * max_magnitude**2))
-    shape = (-(-feature_count // PANEL_WIDTH), pair_count, PANEL_WIDTH, 2)
-    size = 2 * int(np.prod(shape))
-    memory = np.zeros(size + _CACHE_LINE_SIZE, np.uint8)
-    start = -memory.ctypes.data % _CACHE_LINE_SIZE
-    return memory[start : start + size].view(np.int16).reshape(shape)
+    return allocate_aligned((-(-feature_count // PANEL_WIDTH), pair_count, PANEL_WIDTH, 2), np.int16)
 
 
 def allocate_tiles(panel_count: int) -> NDArray[np.int64]:
     """Return the zeroed lower triangle of tiles, row by row."""
     return np.zeros((panel_count * (panel_count + 1) // 2, PANEL_WIDTH, PANEL_WIDTH), np.int64)
+
+
+def plan_segments(tables: Sequence[NDArray[np.int16]]) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
+    """Return each segment's variable, panel and first lane, and its packed features for every code.
+
+    The tables' features follow the intercept, and a segment lies in one panel.
+    """
+    code_count = max(table.shape[1] for table in tables)
+    segments, lookups, position = [], [], 1
+    for variable, table in enumerate(tables):
+        while len(table):
+            panel, lane = divmod(position, PANEL_WIDTH)
+            start = min(lane, PANEL_WIDTH - SEGMENT_WIDTH)
+            count = min(len(table), start + SEGMENT_WIDTH - lane)
+            lookup = np.zeros((code_count, SEGMENT_WIDTH), np.int16)
+            lookup[: table.shape[1], lane - start : lane - start + count] = table[:count].T
+            segments.append((variable, panel, start))
+            lookups.append(lookup.view(np.int64).ravel())
+            table, position = table[count:], position + count
+    return np.array(segments, np.intp), np.array(lookups)
 
 
 @compile_cached()
@@ -74,70 +91,6 @@ def add_products(panels: NDArray[np.int16], pair_count: int, tiles: NDArray[np.i
             _add_tile(panels[row], panels[column], pair_count, tiles[row * (row + 1) // 2 + column])
 
 
-@compile_cached()
-def add_sparse_products(
-    panels: NDArray[np.int16],
-    first_panel: int,
-    row_count: int,
-    scratch: NDArray[np.int16],
-    tiles: NDArray[np.int64],
-) -> None:
-    """Add the products of the panels from `first_panel` on with all panels, over `row_count` records.
-
-    Only records with a feature other than 0 in those panels are copied to `scratch` and multiplied.
-    `scratch` has one panel more than they are.
-    """
-    rows, count = np.empty(row_count + 1, np.intp), 0
-    panels, scratch, tiles = borrow_arrays((panels, scratch, tiles))
-    # The bits that are set in any feature of each record pair, four words at a time.
-    bits = np.zeros(panels[0].size // 4, np.uint64)
-    for panel in range(first_panel, len(panels)):
-        words = panels[panel].reshape(-1).view(np.uint64)
-        for index in range(len(bits)):
-            bits[index] |= words[index]
-    for pair in range((row_count + 1) // 2):
-        pair_bits = np.uint64(0)
-        for index in range(PANEL_WIDTH // 2):
-            pair_bits |= bits[pair * (PANEL_WIDTH // 2) + index]
-        for half in range(2):
-            rows[count] = 2 * pair + half
-            count += (pair_bits >> np.uint64(16 * half)) & np.uint64(0xFFFF0000FFFF) != 0
-    # In descending order, so that each of the panels is in `scratch` before its products with earlier ones.
-    for column in range(len(panels) - 1, -1, -1):
-        target = scratch[max(column - first_panel + 1, 0)]
-        for pair in range((count + 1) // 2):
-            _copy_records(panels[column], rows[2 * pair], rows[min(2 * pair + 1, count - 1)], target, pair)
-        if count % 2:
-            target[count // 2, :, 1] = 0
-        for row in range(max(column, first_panel), len(panels)):
-            tile = tiles[row * (row + 1) // 2 + column]
-            _add_tile(scratch[row - first_panel + 1], target, (count + 1) // 2, tile)
-
-
-@intrinsic
-def _copy_records(typing_context: Any, panel: Any, first: Any, second: Any, target: Any, pair: Any) -> Any:
-    """Make the records `first` and `second` of `panel` the record pair `pair` of `target`."""
-
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        source_pairs, target_pairs = (
-            builder.bitcast(get_array_data(context, builder, signature, arguments, index), _SUMS.as_pointer())
-            for index in (0, 3)
-        )
-        records = []
-        for row in arguments[1:3]:
-            words = builder.load(builder.gep(source_pairs, [builder.lshr(row, row.type(1))]), align=4)
-            shift = builder.trunc(builder.shl(builder.and_(row, row.type(1)), row.type(4)), _SUMS.element)
-            records.append(
-                builder.bitcast(builder.lshr(words, broadcast_value(builder, shift, PANEL_WIDTH)), _WORDS)
-            )
-        order = [index + start for index in range(0, _WORDS.count, 2) for start in (0, _WORDS.count)]
-        words = builder.bitcast(shuffle_lanes(builder, records[0], records[1], order), _SUMS)
-        builder.store(words, builder.gep(target_pairs, [arguments[4]]), align=4)
-        return context.get_dummy_value()
-
-    return types.none(panel, types.intp, types.intp, target, types.intp), generate
-
-
 @intrinsic
 def _add_tile(typing_context: Any, row_panel: Any, column_panel: Any, pair_count: Any, tile: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -148,7 +101,7 @@ def _add_tile(typing_context: Any, row_panel: Any, column_panel: Any, pair_count
             for index, element_type in ((0, _SUMS), (1, _WORDS), (3, _TOTALS))
         )
         # The tiles exceed the second-level cache. This one arrives while its products are computed.
-        for offset in range(0, 8 * PANEL_WIDTH**2, _CACHE_LINE_SIZE):
+        for offset in range(0, 8 * PANEL_WIDTH**2, CACHE_LINE_SIZE):
             emit_prefetch(
                 builder, builder.gep(builder.bitcast(totals, cgutils.voidptr_t), [cgutils.int32_t(offset)])
             )
