@@ -70,8 +70,10 @@ def measure_seconds(call):
 
 def time_command(*arguments):
     start = time.perf_counter()
-    exit_code = subprocess.run([EXECUTABLE, *arguments], capture_output=True, check=False).returncode
-    return f"{time.perf_counter() - start:.2f}" + (f" (exit code {exit_code})" if exit_code else "")
+    result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True, check=False)
+    output = (result.stdout + result.stderr)[-1400:]
+    failure = f" (exit code {result.returncode}: {output})" if result.returncode else ""
+    return f"{time.perf_counter() - start:.2f}{failure}"
 
 
 def time_reads(client, graph, directory):
@@ -80,7 +82,7 @@ def time_reads(client, graph, directory):
     commands = {
         "graph show": ("graph", "show"),
         "graph export": ("graph", "export"),
-        "describe": ("describe", "--graph"),
+        "describe": ("describe",),
         "explain edge": ("explain", *pair, "--graph"),
         "explain separated": ("explain", *separated, "--graph"),
         "dossier": ("dossier", *pair, "--output", directory / "dossier.html", "--graph"),

@@ -29,11 +29,17 @@ from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.queries.family.features import FeatureTable, FeatureTables
 from fedcausal.queries.family.models import Model, ModelTerm
 from fedcausal.queries.features import FeatureMapBuilder
-from fedcausal.queries.marginal.answer import Marginal, decode_marginals, decode_time_marginals
+from fedcausal.queries.marginal.answer import (
+    QUANTILE_PROBABILITIES,
+    Marginal,
+    decode_marginals,
+    decode_time_marginals,
+)
 from fedcausal.queries.subgroups import find_selectors
 
 # Of the commonest level's records.
 MAX_MERGED_SHARE = 0.02
+_RANGE_PROBABILITIES = np.array([QUANTILE_PROBABILITIES[0], 0.5, QUANTILE_PROBABILITIES[-1]])
 _POINT_PROBABILITIES = (np.arange(200) + 0.5) / 200
 
 
@@ -53,7 +59,13 @@ class ReleasedCohort:
 
     def __post_init__(self) -> None:
         # Every estimate asks these of each of its cohorts.
-        for name in ("has_merged_levels", "has_unresolved_tail", "bound_suppressed_distance"):
+        for name in (
+            "get_range",
+            "get_variance",
+            "has_merged_levels",
+            "has_unresolved_tail",
+            "bound_suppressed_distance",
+        ):
             object.__setattr__(self, name, cache(getattr(self, name)))
 
     @cached_property
@@ -80,6 +92,19 @@ class ReleasedCohort:
 
     def get_marginal(self, name: str) -> Marginal:
         return self.tables.marginals[name]
+
+    def get_range(self, name: str) -> Array:
+        """Return a continuous variable's lowest released quantile, its median and its highest quantile."""
+        return self.get_marginal(name).get_quantiles(_RANGE_PROBABILITIES)
+
+    def get_variance(self, name: str) -> float:
+        """Return it in recorded units or levels."""
+        marginal = self.get_marginal(name)
+        if marginal.variable.is_discrete:
+            return float(
+                np.cov(np.arange(len(marginal.level_counts)), aweights=marginal.level_counts, ddof=0)
+            )
+        return float(marginal.get_quantiles(_POINT_PROBABILITIES).var())
 
     def has_variables(self, names: Collection[str]) -> bool:
         return self.tables.marginals.keys() >= set(names)

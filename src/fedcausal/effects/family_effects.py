@@ -43,7 +43,7 @@ from fedcausal.protocol.family_queries import (
     build_family_query,
 )
 from fedcausal.protocol.plans import PlanSource
-from fedcausal.queries.family.answer import FamilySums, decode_family_answer
+from fedcausal.queries.family.answer import FamilySums, PackedFamily, split_family_answer, unpack_family
 from fedcausal.queries.family.models import build_models
 
 # The most of a numeric variable's variance that the family's features may miss.
@@ -77,7 +77,7 @@ class _ReleasedFamily(NamedTuple):
 class FamilyEstimator:
     def __init__(self, consortium: Consortium, plans: PlanSource) -> None:
         self._consortium, self._plans = consortium, plans
-        self._decoded: dict[tuple[ReleasedCohort, str], list[FamilySums | None]] = {}
+        self._packed: dict[tuple[ReleasedCohort, str], list[PackedFamily | None]] = {}
         self._read_family = lru_cache(_CACHED_FAMILY_COUNT)(self._load_family)
 
     def load_answers(self) -> None:
@@ -160,14 +160,15 @@ class FamilyEstimator:
                 locations[family.response.variable].append(_Location(query_id, index, family))
         return dict(locations)
 
-    def _read_answer(self, cohort: ReleasedCohort, query_id: str) -> list[FamilySums | None]:
-        if (cohort, query_id) not in self._decoded:
+    def _read_answer(self, cohort: ReleasedCohort, query_id: str) -> list[PackedFamily | None]:
+        if (cohort, query_id) not in self._packed:
             [answer] = self._consortium.read_answers([cohort], self._queries[query_id])
-            self._decoded[cohort, query_id] = decode_family_answer(self._queries[query_id], answer)
-        return self._decoded[cohort, query_id]
+            self._packed[cohort, query_id] = split_family_answer(self._queries[query_id], answer)
+        return self._packed[cohort, query_id]
 
     def _read_sums(self, cohort: ReleasedCohort, location: _Location) -> FamilySums | None:
-        return self._read_answer(cohort, location.query_id)[location.index_in_query]
+        packed = self._read_answer(cohort, location.query_id)[location.index_in_query]
+        return unpack_family(*packed) if packed else None
 
     def _load_family(self, location: _Location) -> _ReleasedFamily | None:
         family, items = location.family, {}

@@ -9,14 +9,11 @@ from fedcausal.effects.cohorts import ReleasedCohort, pool_level_counts
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Spline, Term
 from fedcausal.queries.family.shapes import list_season_features
-from fedcausal.queries.marginal.answer import QUANTILE_PROBABILITIES
 
 # A line in recorded units reaches this many times the distance from the median to the outer quantiles.
 _RANGE_RATIO = 1.5
 # Where the outer quantiles may omit a tail, they are at least this many times as far as the 1% or 99% one.
 _UNRESOLVED_TAIL_RATIO = 6.0
-_RANGE_PROBABILITIES = np.array([QUANTILE_PROBABILITIES[0], 0.5, QUANTILE_PROBABILITIES[-1]])
-_DEVIATION_PROBABILITIES = (np.arange(200) + 0.5) / 200
 # Polynomials up to this degree precede the products of two covariates.
 _EARLY_DEGREE = 3
 # An ordinal covariate with more levels has polynomials in place of indicators.
@@ -41,7 +38,7 @@ def build_line(cohorts: Sequence[ReleasedCohort], variable: Variable) -> Feature
     if variable.is_discrete:
         return Levels(variable.name, tuple(map(float, range(len(variable.levels)))))
     marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
-    lowest, medians, highest = np.transpose([item.get_quantiles(_RANGE_PROBABILITIES) for item in marginals])
+    lowest, medians, highest = np.transpose([cohort.get_range(variable.name) for cohort in cohorts])
     for index, (cohort, item) in enumerate(zip(cohorts, marginals, strict=True)):
         if cohort.has_unresolved_tail(variable.name):
             low, high = medians[index] + _UNRESOLVED_TAIL_RATIO * (item.quantiles[[1, -2]] - medians[index])
@@ -64,12 +61,7 @@ def get_line_unit(line: Feature) -> float:
 
 def estimate_deviation(cohorts: Sequence[ReleasedCohort], variable: Variable) -> float:
     """Return the median cohort's standard deviation, in recorded units or levels."""
-    marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
-    if variable.is_discrete:
-        levels = np.arange(len(variable.levels))
-        variances = [float(np.cov(levels, aweights=item.level_counts, ddof=0)) for item in marginals]
-    else:
-        variances = [float(item.get_quantiles(_DEVIATION_PROBABILITIES).var()) for item in marginals]
+    variances = [cohort.get_variance(variable.name) for cohort in cohorts]
     return max(float(np.sqrt(np.median(variances))), 1e-30)
 
 

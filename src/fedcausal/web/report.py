@@ -41,7 +41,7 @@ from fedcausal.web.variable_table import create_variable_table
 # The browser decompresses only the block of the selected pair.
 _DOSSIERS_PER_BLOCK = 32
 # A fork pays off for this many blocks.
-_MIN_BLOCKS_PER_PROCESS = 3
+_MIN_BLOCKS_PER_PROCESS = 2
 _ABRIDGEMENT_NOTICE = (
     "The report abridges this pair's evidence. The commands fedcausal explain and fedcausal dossier give all "
     "of it, from evidence.zip."

@@ -74,6 +74,7 @@ class _Worker:
                 env=os.environ | _WORKER_ENVIRONMENT,
             )
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self.started_at = time.monotonic()
         self._has_task = False
         self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
 
@@ -213,10 +214,15 @@ class WorkerPool:
         finally:
             if worker in self._busy:
                 self._busy.remove(worker)
-                if worker.is_reusable and not self._idle:
-                    self._idle.append(worker)
-                else:
-                    worker.stop()
+                self._keep_or_stop(worker)
+
+    def _keep_or_stop(self, worker: _Worker) -> None:
+        """Keep the oldest. A younger one was started for a concurrent task, and lacks the search's engine."""
+        if not worker.is_reusable:
+            return worker.stop()
+        self._idle = sorted([*self._idle, worker], key=lambda item: item.started_at, reverse=True)
+        if len(self._idle) > 1:
+            self._idle.pop(0).stop()
 
     def _discard_dead_workers(self) -> None:
         for worker in [worker for worker in self._idle if not worker.is_reusable]:

@@ -24,6 +24,8 @@ from fedcausal.queries.answer_checks import check_layout
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
+# The arguments of `unpack_family`.
+PackedFamily = tuple[int, NDArray[np.intp], Floats, Floats, Flags]
 
 
 @dataclass(frozen=True)
@@ -89,19 +91,33 @@ def _convert_to_float32(values: Floats) -> NDArray[np.float32]:
 
 def decode_family_answer(query: FamilyQuery, arrays: Arrays) -> list[FamilySums | None]:
     """Return None for each family that the cohort cannot compute, or whose complete cases fail the gate."""
+    return [unpack_family(*item) if item else None for item in split_family_answer(query, arrays)]
+
+
+def split_family_answer(query: FamilyQuery, arrays: Arrays) -> list[PackedFamily | None]:
+    """Like `decode_family_answer`, but leave each family to `unpack_family`."""
     sums, deviations = arrays["sums"].astype(np.float64), arrays["deviations"].astype(np.float64)
     pair_flags = np.unpackbits(arrays["pair_flags"]).astype(np.bool_)
-    families: list[FamilySums | None] = []
+    families: list[PackedFamily | None] = []
     for is_released in _split_term_flags(query, arrays):
-        if not (size := int(is_released.sum())):
+        if not (size := len(terms := is_released.nonzero()[0])):
             families.append(None)
             continue
         entry_count = size * (size + 1) // 2
-        own_sums, sums = np.split(sums, [2 + size + entry_count])
-        own_deviations, deviations = np.split(deviations, [2 + 2 * size])
-        own_flags, pair_flags = np.split(pair_flags, [entry_count])
+        sum_count, deviation_count = 2 + size + entry_count, 2 + 2 * size
         families.append(
-            unpack_family(len(is_released), np.flatnonzero(is_released), own_sums, own_deviations, own_flags)
+            (
+                len(is_released),
+                terms,
+                sums[:sum_count],
+                deviations[:deviation_count],
+                pair_flags[:entry_count],
+            )
+        )
+        sums, deviations, pair_flags = (
+            sums[sum_count:],
+            deviations[deviation_count:],
+            pair_flags[entry_count:],
         )
     return families
 
