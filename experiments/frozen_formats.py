@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedcausal.ingest.frozen.chunks import encode_chunk, read_chunks
+from fedcausal.ingest.frozen.chunks import encode_chunks, read_chunks
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 
@@ -45,6 +45,11 @@ def create_parquet_format(compression):
     return create_format(encode, decode)
 
 
+def encode_indexed(column):
+    chunk, chunk_index = encode_chunks([column])
+    return chunk, int(chunk_index[0, 1])
+
+
 def read_indexed(descriptor, location, column):
     return read_chunks(descriptor, location, [column.dtype == np.uint8], len(column))[0]
 
@@ -55,7 +60,7 @@ FORMATS = {
     "raw + zstd": create_codec_format("zstd"),
     "Parquet, dictionary": create_parquet_format("none"),
     "Parquet, dictionary + zstd": create_parquet_format("zstd"),
-    "indexed and bit-packed": (encode_chunk, read_indexed),
+    "indexed and bit-packed": (encode_indexed, read_indexed),
 }
 
 

@@ -10,10 +10,15 @@ from typing import Protocol, TypeVar
 import numpy as np
 
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable, Column
+from fedcausal.runtime.cores import count_usable_cores
 
 DEFAULT_THREAD_COUNT = 4
+# More threads would wait for the interpreter lock.
+_MAX_THREAD_COUNT = 12
 # Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
 _MAX_PENDING_VALUE_COUNT = 60_000_000
+# Each thread beyond DEFAULT_THREAD_COUNT raises that bound by this.
+_THREAD_VALUE_COUNT = 30_000_000
 # A block of text has fewer rows where a full one would exceed this.
 _MAX_BLOCK_BYTE_COUNT = 64 << 20
 
@@ -27,6 +32,11 @@ class StreamedTable(CohortTable, Protocol):
 
     def iterate_block_readers(self) -> Iterator[BlockReader]:
         """Yield functions that each return one block of all variables, on any thread."""
+
+
+def count_pass_threads() -> int:
+    """Return the threads for a pass that has the machine to itself."""
+    return min(count_usable_cores(), _MAX_THREAD_COUNT)
 
 
 def map_blocks(
@@ -49,7 +59,10 @@ def map_blocks(
         columns = read_block()
         return [function(columns)] if columns and len(columns[0]) else []
 
-    max_pending_count = max(1, _MAX_PENDING_VALUE_COUNT // (BLOCK_ROW_COUNT * max(1, len(names))))
+    max_value_count = _MAX_PENDING_VALUE_COUNT + _THREAD_VALUE_COUNT * max(
+        0, thread_count - DEFAULT_THREAD_COUNT
+    )
+    max_pending_count = max(1, max_value_count // (BLOCK_ROW_COUNT * max(1, len(names))))
     pending: deque[Future[list[Result]]] = deque()
     with ThreadPoolExecutor(thread_count) as executor:
         for reader in readers:

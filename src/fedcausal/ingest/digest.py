@@ -13,11 +13,15 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
 from fedcausal.ingest.table import CohortTable, Column
+from fedcausal.numerics.columns import convert_address, list_addresses
+from fedcausal.numerics.compilation import compile_subroutine
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 
 _DIGEST_VERSION = 1
 _LANE_SEEDS = (0x243F6A8885A308D3, 0x13198A2E03707344)
+# The hashes of this many rows stay in the first-level cache.
+_TILE_ROW_COUNT = 1024
 
 
 @dataclass(frozen=True)
@@ -34,7 +38,7 @@ def mix_bits(state: np.uint64) -> np.uint64:
     return state ^ (state >> np.uint64(31))
 
 
-@compile_cached()
+@compile_subroutine
 def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint64], words: Column) -> None:
     for row in range(len(words)):
         word = np.uint64(words[row])
@@ -46,14 +50,25 @@ def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint6
         second_lane[row] = mix_bits(second_lane[row] ^ word)
 
 
+@compile_cached()
+def _absorb_columns(addresses: NDArray[np.intp], lanes: NDArray[np.uint64]) -> None:
+    row_count = lanes.shape[1]
+    for start in range(0, row_count, _TILE_ROW_COUNT):
+        stop = min(start + _TILE_ROW_COUNT, row_count)
+        first_lane, second_lane = lanes[0, start:stop], lanes[1, start:stop]
+        for index in range(len(addresses)):
+            pointer = convert_address(addresses[index, 0] + start * addresses[index, 1])
+            if addresses[index, 1] == 1:
+                _absorb_column(first_lane, second_lane, numba.carray(pointer, stop - start, np.uint8))
+            else:
+                _absorb_column(first_lane, second_lane, numba.carray(pointer, stop - start, np.uint32))
+
+
 def hash_rows(columns: Sequence[Column]) -> list[NDArray[np.uint64]]:
     """Return two independent hashes of each row."""
-    lanes = [np.full(len(columns[0]), seed, np.uint64) for seed in _LANE_SEEDS]
-    for column in columns:
-        words = column.view(np.uint32 if column.dtype == np.float32 else np.uint8)
-        words.flags.writeable = False
-        _absorb_column(lanes[0], lanes[1], words)
-    return lanes
+    lanes = np.array(_LANE_SEEDS, np.uint64)[:, None].repeat(len(columns[0]), axis=1)
+    _absorb_columns(list_addresses(columns), lanes)
+    return list(lanes)
 
 
 def hash_block(columns: Sequence[Column]) -> BlockHash:

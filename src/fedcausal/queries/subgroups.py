@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
-from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.columns import replace_flagged
 from fedcausal.protocol.dictionary import Dictionary
 
 # By variable: its selector, and for each level of the selector whether it is outside the subgroup.
@@ -73,14 +73,8 @@ class SubgroupTable:
 
 
 def _remove_values(column: Column, states: NDArray[np.uint8]) -> Column:
+    """INSIDE is 0, so `states` flags the other records."""
     result = np.array(column)
-    _replace_outside(result, states, np.uint8(MISSING_CODE) if column.itemsize == 1 else np.float32(np.nan))
+    replace_flagged(result, states, np.uint8(MISSING_CODE) if column.itemsize == 1 else np.float32(np.nan))
     result.flags.writeable = False
     return result
-
-
-@compile_cached()
-def _replace_outside(column: Column, states: NDArray[np.uint8], missing_value: float) -> None:
-    """`np.where` branches on each record, which takes 20 times as long for a subgroup such as one sex."""
-    for row in range(len(column)):
-        column[row] = column[row] if states[row] == INSIDE else missing_value

@@ -54,7 +54,8 @@ def _prepare_site(arguments: argparse.Namespace) -> None:
             dictionary = apply_population(
                 dictionary, msgspec.json.decode(arguments.population, type=Population)
             )
-        take_snapshot(directory.path, open_source(arguments.data_path, dictionary), dictionary)
+        source = open_source(arguments.data_path, dictionary)
+        take_snapshot(directory.path, source, dictionary, thread_count=arguments.threads)
     config = directory.read_config()
     if (snapshot := config.newest_snapshot) and config.approval is None and not config.is_withdrawn:
         options = BudgetOptions(arguments.lifetime_rho, export_rho=arguments.search_rho, is_one_off=True)

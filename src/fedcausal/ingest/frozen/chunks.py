@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.digest import mix_bits
 from fedcausal.ingest.table import Column
+from fedcausal.numerics.columns import convert_address, list_addresses
+from fedcausal.numerics.compilation import compile_shared_subroutine
 from fedcausal.numerics.kernels import compile_cached
 
 Bytes = NDArray[np.uint8]
@@ -30,11 +32,28 @@ _pread = numba.types.ExternalFunction(
 )
 
 
-def encode_chunk(column: Column) -> tuple[Bytes, int]:
-    """Return the chunk and its checksum."""
-    words = column.view(np.uint8 if column.dtype == np.uint8 else np.uint32)
-    words.flags.writeable = False
-    return _encode_codes(words) if column.dtype == np.uint8 else _encode_words(words)
+def encode_chunks(columns: Sequence[Column]) -> tuple[Bytes, NDArray[np.uint64]]:
+    """Return the columns' chunks in one array, and the size and checksum of each."""
+    return _encode_chunks(list_addresses(columns), len(columns[0]))
+
+
+@compile_cached()
+def _encode_chunks(addresses: NDArray[np.intp], row_count: int) -> tuple[Bytes, NDArray[np.uint64]]:
+    chunks, chunk_index, size = [], np.empty((len(addresses), 2), np.uint64), 0
+    for index in range(len(addresses)):
+        pointer = convert_address(addresses[index, 0])
+        if addresses[index, 1] == 1:
+            chunk = _encode_codes(numba.carray(pointer, row_count, np.uint8))
+        else:
+            chunk = _encode_words(numba.carray(pointer, row_count, np.uint32))
+        chunk_index[index, 0], chunk_index[index, 1] = len(chunk), _compute_checksum(chunk)
+        chunks.append(chunk.view(np.uint64))
+        size += len(chunk) // 8
+    content, start = np.empty(size, np.uint64), 0
+    for words in chunks:
+        _copy_values(words, content[start:])
+        start += len(words)
+    return content.view(np.uint8), chunk_index
 
 
 def read_chunks(
@@ -92,8 +111,8 @@ def _allocate_chunk(bit_width: int, parameter: int, content_size: int) -> Bytes:
     return chunk
 
 
-@compile_cached()
-def _encode_codes(codes: Bytes) -> tuple[Bytes, int]:
+@compile_shared_subroutine
+def _encode_codes(codes: Bytes) -> Bytes:
     """Byte i holds rows i, i + byte_count, i + 2 * byte_count and so on, so that the loops vectorize."""
     # Adding 1 wraps the missing code, 255, to 0, next to the first level.
     least, greatest = np.uint8(255), np.uint8(0)
@@ -111,7 +130,7 @@ def _encode_codes(codes: Bytes) -> tuple[Bytes, int]:
         shift = (plane_index * bit_width) & 7
         for index in range(len(plane)):
             packed[index] |= (plane[index] - offset) % 256 << shift
-    return chunk, _compute_checksum(chunk)
+    return chunk
 
 
 @numba.njit
@@ -124,13 +143,13 @@ def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> N
             plane[index] = ((packed[index] >> shift) & mask) + offset
 
 
-@compile_cached()
-def _encode_words(words: Words) -> tuple[Bytes, int]:
+@compile_shared_subroutine
+def _encode_words(words: Words) -> Bytes:
     distinct, indices = _index_words(words)
     if len(distinct) == 0:
         chunk = _allocate_chunk(32, 0, 4 * len(words))
         _copy_values(words, chunk[_HEADER_SIZE:].view(np.uint32))
-        return chunk, _compute_checksum(chunk)
+        return chunk
     bit_width = 8 if len(distinct) <= 256 else 16
     chunk = _allocate_chunk(bit_width, len(distinct), 4 * len(distinct) + len(words) * bit_width // 8)
     _copy_values(distinct, chunk[_HEADER_SIZE:].view(np.uint32))
@@ -139,7 +158,7 @@ def _encode_words(words: Words) -> tuple[Bytes, int]:
         _copy_values(indices, stored_indices)
     else:
         _copy_values(indices, stored_indices.view(np.uint16))
-    return chunk, _compute_checksum(chunk)
+    return chunk
 
 
 @numba.njit

@@ -8,20 +8,22 @@ import os
 import shutil
 import struct
 import tempfile
+import threading
 import weakref
 import zlib
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
 
-from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, count_pass_threads, map_blocks
 from fedcausal.ingest.digest import BlockHash, combine_block_hashes, hash_block
 from fedcausal.ingest.errors import CorruptCohortError, DataError
-from fedcausal.ingest.frozen.chunks import encode_chunk, read_chunks
+from fedcausal.ingest.frozen.chunks import Bytes, encode_chunks, read_chunks
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
@@ -30,6 +32,8 @@ from fedcausal.protocol.files import sync_directory, write_atomically
 COHORT_FORMAT_VERSION = 1
 RECORDS_FILE_NAME = "records.bin"
 
+# In seconds.
+_SYNC_INTERVAL = 0.5
 _MAGIC = b"fedcausal cohort"
 _HEADER = struct.Struct("<16sI")
 _TRAILER = struct.Struct("<QQ")
@@ -46,13 +50,13 @@ class _Manifest(msgspec.Struct, frozen=True):
 
 
 class _EncodedBlock(NamedTuple):
-    content: bytes
+    content: Bytes
     chunk_index: bytes
     is_discrete: list[bool]
     block_hash: BlockHash
 
 
-def freeze_cohort(table: CohortTable, directory: Path, thread_count: int = DEFAULT_THREAD_COUNT) -> str:
+def freeze_cohort(table: CohortTable, directory: Path, thread_count: int | None = None) -> str:
     """Copy `table` into the new `directory` and return its content digest.
 
     After a crash, `directory` is either absent or complete. Only its owner can read it.
@@ -64,7 +68,8 @@ def freeze_cohort(table: CohortTable, directory: Path, thread_count: int = DEFAU
     try:
         with open(staging / RECORDS_FILE_NAME, "wb") as file:
             os.fchmod(file.fileno(), 0o400)
-            content_digest = write_records(file, table, thread_count)
+            with _sync_periodically(file):
+                content_digest = write_records(file, table, thread_count or count_pass_threads())
             os.fsync(file.fileno())
         sync_directory(staging)
         staging.rename(directory)
@@ -77,12 +82,31 @@ def freeze_cohort(table: CohortTable, directory: Path, thread_count: int = DEFAU
     return content_digest
 
 
+@contextmanager
+def _sync_periodically(file: IO[bytes]) -> Iterator[None]:
+    """Keep the disk busy while blocks are encoded. Otherwise the last fsync would write all of them."""
+    is_finished = threading.Event()
+
+    def sync_until_finished() -> None:
+        while not is_finished.wait(_SYNC_INTERVAL):
+            os.fsync(file.fileno())
+
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(sync_until_finished)
+        try:
+            yield
+        finally:
+            is_finished.set()
+        # Linux reports a write error to only one fsync.
+        future.result()
+
+
 def write_records(file: IO[bytes], table: CohortTable, thread_count: int) -> str:
     """Write and flush the content of records.bin, and return the content digest."""
     file.write(_HEADER.pack(_MAGIC, COHORT_FORMAT_VERSION))
     block_hashes, chunk_index, is_discrete = [], bytearray(), []
     for block in map_blocks(_encode_block, table, thread_count):
-        file.write(block.content)
+        file.write(block.content.data)
         block_hashes.append(block.block_hash)
         chunk_index += block.chunk_index
         is_discrete = block.is_discrete
@@ -97,10 +121,10 @@ def write_records(file: IO[bytes], table: CohortTable, thread_count: int) -> str
 
 
 def _encode_block(columns: list[Column]) -> _EncodedBlock:
-    chunks = [encode_chunk(column) for column in columns]
+    content, chunk_index = encode_chunks(columns)
     return _EncodedBlock(
-        content=b"".join(chunk.data for chunk, _ in chunks),
-        chunk_index=np.array([(len(chunk), checksum) for chunk, checksum in chunks], "<u8").tobytes(),
+        content=content,
+        chunk_index=chunk_index.astype("<u8").tobytes(),
         is_discrete=[column.dtype == np.uint8 for column in columns],
         block_hash=hash_block(columns),
     )

@@ -29,6 +29,7 @@ from fedcausal.ingest.mapping.short_numbers import (
     restore_fraction,
 )
 from fedcausal.ingest.table import MISSING_CODE, Column
+from fedcausal.numerics.columns import replace_flagged
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.text_values import (
@@ -118,14 +119,44 @@ def list_texts(table: pa.Table | None) -> set[str]:
 
 def expand_indices(indices: pa.Array, values: Column, missing_value: float) -> Column:
     """Return `values[index]` for each row, and `missing_value` where the index is null."""
-    if indices.null_count or indices.type not in (pa.uint8(), pa.int32()):
-        indices = indices.cast(pa.int32()).fill_null(len(values))
-    return _gather_values(np.append(values, values.dtype.type(missing_value)), indices.to_numpy())
+    if indices.type not in (pa.uint8(), pa.int32()):
+        indices = indices.cast(pa.int32())
+    stored = _view_values(indices, np.uint8 if indices.type == pa.uint8() else np.int32)
+    column = _gather_values(np.append(values, values.dtype.type(missing_value)), stored)
+    return _replace_nulls(column, indices, missing_value)
+
+
+def _view_values(array: pa.Array, dtype: type[np.generic]) -> Column:
+    """Return the values without a copy. Those of the null rows are arbitrary."""
+    buffer = array.buffers()[1] if len(array) else b""
+    values = np.frombuffer(
+        buffer, dtype, len(array), array.offset * np.dtype(dtype).itemsize if len(array) else 0
+    )
+    values.flags.writeable = False
+    return values
+
+
+def _replace_nulls(column: Column, array: pa.Array, replacement: float) -> Column:
+    """Arrow's own conversion branches on each row, and is several times slower."""
+    if array.null_count:
+        stop = array.offset + len(array)
+        bits = np.frombuffer(array.buffers()[0], np.uint8, -(-stop // 8))
+        column = np.require(column, requirements="W")
+        is_null = np.unpackbits(~bits, bitorder="little")[array.offset : stop]
+        replace_flagged(column, is_null, column.dtype.type(replacement))
+    return column
 
 
 @compile_cached()
 def _gather_values(values: Column, indices: Column) -> Column:
+    """An index beyond `values` gives the last one."""
     column = np.empty(len(indices), values.dtype)
+    if len(values) == 3:
+        # Most variables are binary, and this loop vectorizes.
+        first, second, last = values[0], values[1], values[2]
+        for row in range(len(indices)):
+            column[row] = first if indices[row] == 0 else second if indices[row] == 1 else last
+        return column
     for row in range(len(indices)):
         column[row] = values[min(np.uintp(indices[row]), np.uintp(len(values) - 1))]
     return column
@@ -372,8 +403,10 @@ class NumberConverter:
             if is_scaled and get_value_type(array.type) == pa.float32():
                 # Scale the number that a text file would show: 0.1, not 0.10000000149011612.
                 array = array.cast(pa.float32()).cast(pa.string()).cast(pa.float64())
-            numbers = array if array.type == pa.float32() else array.cast(pa.float64(), safe=False)
-            numbers = numbers.to_numpy(zero_copy_only=False)
+            is_single = array.type == pa.float32()
+            floats = array if is_single else array.cast(pa.float64(), safe=False)
+            numbers = _view_values(floats, np.float32 if is_single else np.float64)
+            numbers = _replace_nulls(numbers, floats, math.nan)
             values = self._replace_codes(numbers)
             if not math.isnan(self._null_value):
                 values = np.where(np.isnan(numbers), np.float64(self._null_value), values)

@@ -12,7 +12,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks, sample_rows
+from fedcausal.ingest.blocks import count_pass_threads, map_blocks, sample_rows
 from fedcausal.ingest.digest import hash_rows
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.table import CohortTable, Column, find_missing
@@ -138,7 +138,7 @@ def _count_matches(probes: _Hashes, tables: Sequence[CohortTable], names: Sequen
 
     totals = [np.zeros(len(key), np.int64) for key in keys]
     for table in tables:
-        for block_counts in map_blocks(count_block, table, DEFAULT_THREAD_COUNT, names):
+        for block_counts in map_blocks(count_block, table, count_pass_threads(), names):
             for total, counts in zip(totals, block_counts, strict=True):
                 total += counts
     return np.stack([total[inverse] for total, inverse in zip(totals, inverses, strict=True)])

@@ -1,12 +1,16 @@
 """Finds a row of totals by its values, whatever its label and position."""
 
+import numba
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
 from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column
+from fedcausal.numerics.columns import convert_address, list_addresses
+from fedcausal.numerics.compilation import compile_kernel
 
 # A total is at least this many times each value that it sums. By chance, hardly a value is, and matches too.
 _MIN_TOTAL_RATIO = 20
@@ -22,9 +26,18 @@ def check_totals(source: MappedSource, records: CohortTable) -> None:
     finders = {
         v.name: _TotalFinder(source.mapping.resolve_variable(v)) for v in variables if not v.is_discrete
     }
-    for columns in map_blocks(list, records, DEFAULT_THREAD_COUNT, list(finders)):
-        for finder, column in zip(finders.values(), columns, strict=True):
-            finder.add_column(column)
+    units = np.array(
+        [(finder.mapping.offset, finder.mapping.scale) for finder in finders.values()], np.float64
+    )
+
+    def summarize_block(columns: list[Column]) -> tuple[list[Column], list[list[float]]]:
+        summaries = np.zeros((len(columns), 3))
+        _summarize_columns(list_addresses(columns), len(columns[0]), units, summaries)
+        return columns, summaries.tolist()
+
+    for columns, summaries in map_blocks(summarize_block, records, DEFAULT_THREAD_COUNT, list(finders)):
+        for finder, column, summary in zip(finders.values(), columns, summaries, strict=True):
+            finder.add_column(column, *summary)
     for name, finder in finders.items():
         if (total := finder.find_total()) is not None:
             raise DataError(
@@ -34,30 +47,51 @@ def check_totals(source: MappedSource, records: CohortTable) -> None:
             )
 
 
+@compile_kernel
+def _summarize_columns(
+    addresses: NDArray[np.intp], row_count: int, units: NDArray[np.float64], summaries: NDArray[np.float64]
+) -> None:
+    """Write each column's sum, and its two largest values or else 0, in the site's unit."""
+    values = np.empty(row_count)
+    for index in range(len(addresses)):
+        column = numba.carray(convert_address(addresses[index, 0]), row_count, np.float32)
+        offset, scale = units[index, 0], units[index, 1]
+        # As a loop of its own, this vectorizes and has no branch on missing values.
+        for row in range(row_count):
+            value = (np.float64(column[row]) - offset) / scale
+            values[row] = value if value == value else 0.0
+        total = largest = second_largest = 0.0
+        for value in values:
+            total += value
+            if value > second_largest:
+                largest, second_largest = max(largest, value), min(largest, value)
+        summaries[index, 0], summaries[index, 1], summaries[index, 2] = total, largest, second_largest
+
+
 class _TotalFinder:
     def __init__(self, mapping: VariableMapping) -> None:
-        self._mapping = mapping
+        self.mapping = mapping
         self._sum = self._largest = self._second_largest = 0.0
         # Each value that far exceeds all earlier ones, with their sum.
         self._candidates: list[tuple[float, float]] = []
 
-    def add_column(self, column: Column) -> None:
+    def add_column(self, column: Column, total: float, largest: float, second_largest: float) -> None:
         """Totals are in the site's unit."""
-        values = (column[~np.isnan(column)].astype(np.float64) - self._mapping.offset) / self._mapping.scale
-        if values.max(initial=0) > _MIN_TOTAL_RATIO * self._largest:
+        if largest > _MIN_TOTAL_RATIO * self._largest:
+            values = (column[~np.isnan(column)].astype(np.float64) - self.mapping.offset) / self.mapping.scale
             maxima = np.maximum.accumulate(np.r_[self._largest, values])[:-1]
             for index in np.flatnonzero((values > _MIN_TOTAL_RATIO * maxima) & (maxima > 0)).tolist():
                 self._candidates.append((values[index], self._sum + values[:index].sum()))
-        self._sum += values.sum()
-        largest = np.r_[self._second_largest, self._largest, values[values > self._second_largest]]
-        self._second_largest, self._largest = np.partition(largest, -2)[-2:]
+        self._sum += total
+        ascending = sorted([self._second_largest, self._largest, second_largest, largest])
+        self._second_largest, self._largest = ascending[-2:]
 
     def find_total(self) -> float | None:
         candidates = list(self._candidates)
         if self._largest > _MIN_TOTAL_RATIO * self._second_largest > 0:
             candidates.append((self._largest, self._sum - self._largest))
         for value, expected in candidates:
-            is_declared = np.isclose(value, self._mapping.valid, rtol=1e-6).any()
+            is_declared = np.isclose(value, self.mapping.valid, rtol=1e-6).any()
             if abs(value - expected) < _RELATIVE_TOLERANCE * value and not is_declared:
                 return value
         return None

@@ -74,6 +74,7 @@ def take_snapshot(
     mapping_path: Path | None = None,
     may_shrink: bool = True,
     is_trial: bool = True,
+    thread_count: int | None = None,
 ) -> CohortEntry | None:
     """Make `table` the waiting export, and return its entry.
 
@@ -87,7 +88,7 @@ def take_snapshot(
     if mismatch := find_study_mismatch(dictionary.study_digest, extraction):
         raise InputError(f"{mismatch}; pass that file with --omop")
     with change_cohorts(directory):
-        entry = _freeze_entry(directory, table, mapping_path)
+        entry = _freeze_entry(directory, table, mapping_path, thread_count=thread_count)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry))
         recover_from_copy(directory, entry)
@@ -179,10 +180,11 @@ def _freeze_entry(
     table: MappedSource,
     mapping_path: Path | None,
     earlier_records: CohortTable | None = None,
+    thread_count: int | None = None,
 ) -> CohortEntry:
     name = secrets.token_hex(8)
     path = directory.cohorts_directory / name
-    content_digest = freeze_cohort(table, path)
+    content_digest = freeze_cohort(table, path, thread_count)
     records = open_cohort(path)
     if (hashes := check_frozen_records(directory, table, records, earlier_records)) is not None:
         write_identifier_hashes(path / IDENTIFIERS_FILE_NAME, hashes)
