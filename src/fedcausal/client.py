@@ -5,20 +5,27 @@ import html
 import io
 import os
 import secrets
-import threading
 import time
 import warnings
 import zipfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent import futures
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import msgspec
 
 from fedcausal.api import endpoints as api
 from fedcausal.api import population_endpoints
+from fedcausal.api.graph_parts import (
+    LIST_EDGES,
+    LIST_SEPARATIONS,
+    EdgeList,
+    SeparationPage,
+    SeparationRequest,
+)
 from fedcausal.api.population_endpoints import PopulationStatus
 from fedcausal.api.study_endpoints import LIST_STUDIES, StudyStatus
 from fedcausal.effects.adjustment import Adjustment
@@ -42,6 +49,7 @@ from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from fedcausal.protocol.study_names import check_study_name, get_selected_study
+from fedcausal.transport.balanced_connection import BalancedConnection, run_in_background
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
 from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints
@@ -55,6 +63,8 @@ CREDENTIAL_VARIABLE = "FEDCAUSAL_CREDENTIAL"
 _POLL_SECONDS = 0.25
 _PAGE_SIZE = 1000
 _RESPONSE_TIMEOUT = 10.0
+# A replica may first have to start a worker and load the graph.
+_GRAPH_TIMEOUT = 20.0
 # For a response that a replica computes from a roster's answers and tests.
 _COMPUTE_TIMEOUT = 300.0
 # A report explains every listed pair, and stability repeats the search. Each can take many minutes.
@@ -138,13 +148,15 @@ class Client:
             credential if isinstance(credential, Credential) else read_credential(Path(credential))
         )
         self._retry_timeout = retry_timeout
+        # By endpoint path: the ETag and the content of its last response.
+        self._tagged_responses: dict[str, tuple[str, Any]] = {}
         # By process id. A forked process that shared a socket would read the other's responses.
         self._connections = {os.getpid(): self._create_connection()}
 
     def _create_connection(self) -> Connection:
         path, credential = self._credential_path, self._credential
         witness = open_witness(path, credential.cluster_id) if path else None
-        return Connection(credential, self._retry_timeout, witness=witness, study_name=self._study_name)
+        return BalancedConnection(credential, self._retry_timeout, witness, self._study_name)
 
     @property
     def _connection(self) -> Connection:
@@ -309,10 +321,21 @@ class Client:
         return self._call(api.LIST_SITES)
 
     def get_graph(self, search_id: str = api.LATEST) -> Graph:
-        published = self._call(api.GET_GRAPH, search_id=search_id)
+        """A graph that equals the previous one is not downloaded again."""
+        published = self._call_conditionally(api.GET_GRAPH, search_id)
         return Graph(
             published.search_id, published.published_at, published.possibly_not_latest, published.graph
         )
+
+    def list_edges(self, search_id: str = api.LATEST) -> EdgeList:
+        """Return the variables and edges, without the separated pairs, which are most of a graph's size."""
+        return self._call_conditionally(LIST_EDGES, search_id)
+
+    def list_separations(
+        self, x: str = "", y: str = "", search_id: str = api.LATEST, *, limit: int = 1000, offset: int = 0
+    ) -> SeparationPage:
+        """Return a page of the separated pairs: of all, of those with `x`, or the pair of `x` and `y`."""
+        return self._call_slow(LIST_SEPARATIONS, SeparationRequest(x, y, offset, limit), search_id=search_id)
 
     def get_roster(self, search_id: str = api.LATEST) -> Roster:
         return self._call(api.GET_GRAPH_ROSTER, search_id=search_id)
@@ -473,12 +496,12 @@ class Client:
             on_progress("wrote graph.json")
         on_progress("waiting for the explanations, the evidence and the report")
         download = partial(self._call_slow, request=None, search_id=graph.search_id)
-        evidence_response = _run_in_background(partial(download, api.GET_EVIDENCE_BUNDLE))
+        evidence_response = run_in_background(partial(download, api.GET_EVIDENCE_BUNDLE))
         # A small graph is faster in turn, because the replica then needs no second worker.
         futures.wait([evidence_response], _SEQUENTIAL_DOWNLOAD_TIMEOUT)
         if evidence_response.done():
             evidence_response.result()
-        report_response = _run_in_background(partial(download, endpoints.GET_REPORT))
+        report_response = run_in_background(partial(download, endpoints.GET_REPORT))
         evidence = evidence_response.result()
         on_progress(f"received evidence.zip ({len(evidence) / 1e6:.1f} MB)")
         report = report_response.result()
@@ -512,6 +535,15 @@ class Client:
     ) -> ResponseT:
         return endpoint.call(self._connection, request, _RESPONSE_TIMEOUT, **path)
 
+    def _call_conditionally(self, endpoint: api.Endpoint[None, ResponseT], search_id: str) -> ResponseT:
+        """The replica decides whether the previous response is still current."""
+        tag, content = self._tagged_responses.get(endpoint.path, ("", None))
+        response = endpoint.send_request(self._connection, None, _GRAPH_TIMEOUT, tag, search_id=search_id)
+        if response.status_code != HTTPStatus.NOT_MODIFIED:
+            content = endpoint.decode_response(response)
+            self._tagged_responses[endpoint.path] = response.headers.get("ETag", ""), content
+        return cast(ResponseT, content)
+
     def _call_slow(
         self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None, **path: str
     ) -> ResponseT:
@@ -527,7 +559,7 @@ class Client:
         send_request = partial(endpoint.call, connection, request, timeout, **path)
         route, started_at = connection.route, time.monotonic()
         resend_at = started_at + _RESEND_DELAY
-        responses = [_run_in_background(send_request)]
+        responses = [run_in_background(send_request)]
         while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
             health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
             # A replica with a hung disk answers the probe, but not the request.
@@ -539,22 +571,8 @@ class Client:
                 resend_at = 2 * time.monotonic() - started_at
             if (is_due or route is not connection.route) and not any(item.done() for item in responses):
                 route = connection.route
-                responses.append(_run_in_background(send_request))
+                responses.append(run_in_background(send_request))
         return min(done, key=lambda response: response.exception() is not None).result()
-
-
-def _run_in_background(function: Callable[[], ResponseT]) -> futures.Future[ResponseT]:
-    """Unlike an executor's thread, this one does not delay the process's exit if it is abandoned."""
-    future: futures.Future[ResponseT] = futures.Future()
-
-    def resolve_future() -> None:
-        try:
-            future.set_result(function())
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=resolve_future, daemon=True).start()
-    return future
 
 
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:

@@ -13,13 +13,17 @@ from fedcausal.client import Client, SearchFailedError
 from fedcausal.coordinator.http import routing
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.replication.driver import Driver
+from fedcausal.transport import balanced_connection
+from fedcausal.transport.balanced_connection import run_in_background
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
 from tests.support.commands import run_command
 
 
 @pytest.fixture
-def cluster(tmp_path):
+def cluster(tmp_path, monkeypatch):
+    # Each client starts at the replica that has the fault.
+    monkeypatch.setattr(balanced_connection, "shuffle_urls", tuple)
     with Cluster(tmp_path, DICTIONARY, replica_count=3) as running_cluster:
         yield running_cluster
 
@@ -31,9 +35,7 @@ def test_download_without_a_quorum_ends_while_two_replicas_answer(cluster, tmp_p
     for replica_id in ("replica-1", "replica-2"):
         cluster.start_replica(replica_id)
     with Client(cluster.analyst.credential, retry_timeout=4) as client:
-        download = client_module._run_in_background(
-            lambda: client.download_evidence(tmp_path / "evidence.zip")
-        )
+        download = run_in_background(lambda: client.download_evidence(tmp_path / "evidence.zip"))
         assert isinstance(download.exception(timeout=60), UnavailableError)
 
 
@@ -65,7 +67,7 @@ def test_slow_call_leaves_a_replica_with_a_hung_disk(cluster, monkeypatch):
     monkeypatch.setattr(routing, "_call_handler", hang_read)
     monkeypatch.setattr(node.store.log._driver.disk_probe, "get_delay", lambda: 7.0)
     with Client(cluster.analyst.credential) as client:
-        call = client_module._run_in_background(client.get_stability)
+        call = run_in_background(client.get_stability)
         assert isinstance(call.exception(timeout=60), NotFoundError)
 
 
@@ -102,7 +104,7 @@ def test_slow_call_is_sent_again_if_its_response_is_lost(cluster, monkeypatch, f
     resend_delay = 1.0 if fault == "dropped_connection" else 3600.0
     monkeypatch.setattr(client_module, "_RESEND_DELAY", resend_delay, raising=False)
     with Client(cluster.analyst.credential) as client:
-        call = client_module._run_in_background(client.get_stability)
+        call = run_in_background(client.get_stability)
         assert isinstance(call.exception(timeout=60), NotFoundError)
 
 

@@ -9,13 +9,14 @@ from threading import Event
 import pytest
 
 from fedcausal.api import endpoints as api
-from fedcausal.client import Client, _run_in_background
+from fedcausal.client import Client
 from fedcausal.coordinator import consent, explanations
 from fedcausal.coordinator.state import records
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
 from fedcausal.evidence.explanation.published import decode_explanations
+from fedcausal.transport.balanced_connection import run_in_background
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
@@ -154,7 +155,7 @@ def test_graph_and_most_of_the_bundle_arrive_before_the_explanations(cluster, se
         Client(cluster.analyst.credential) as client,
         cluster.http.stream("GET", url, headers=headers) as response,
     ):
-        download = _run_in_background(lambda: client.download_results(search_id, tmp_path))
+        download = run_in_background(lambda: client.download_results(search_id, tmp_path))
         wait_until((tmp_path / "graph.json").exists)
         graph_content, chunks = (tmp_path / "graph.json").read_bytes(), response.iter_bytes()
         first_chunk = next(chunks)

@@ -6,9 +6,10 @@ from threading import Event
 import pytest
 
 from fedcausal.api import endpoints as api
-from fedcausal.client import Client, _run_in_background
+from fedcausal.client import Client
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
+from fedcausal.transport.balanced_connection import run_in_background
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
@@ -102,7 +103,7 @@ def test_graph_and_bundle_are_served_during_long_reports(cluster, site, graph, m
         return b"[]"
 
     def start_request(endpoint):
-        return _run_in_background(lambda: endpoint.call(cluster.analyst, None, 300, search_id=api.LATEST))
+        return run_in_background(lambda: endpoint.call(cluster.analyst, None, 300, search_id=api.LATEST))
 
     monkeypatch.setattr(pool, "run_task", hold_reports)
     site.send_offer(allows_evidence_bundles=False)

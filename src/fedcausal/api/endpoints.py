@@ -374,10 +374,15 @@ class Endpoint(Generic[RequestT, ResponseT]):
         self, connection: "Connection", request: RequestT | None = None, timeout: float = 30.0, **path: str
     ) -> ResponseT:
         """Send the request, with the path parameters in `path`, and decode the response."""
-        return self.decode_response(self.send_request(connection, request, timeout, **path))
+        return self.decode_response(self.send_request(connection, request, timeout, "", **path))
 
     def send_request(
-        self, connection: "Connection", request: RequestT | None, timeout: float, **path: str
+        self,
+        connection: "Connection",
+        request: RequestT | None,
+        timeout: float,
+        entity_tag: str = "",
+        **path: str,
     ) -> "httpx.Response":
         segments = {key: quote(check_name(value), safe="") for key, value in path.items()}
         is_query = self.method == "GET"
@@ -387,6 +392,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
             content=None if is_query or request is None else msgspec.json.encode(request),
             params=msgspec.to_builtins(request) if is_query else None,
             response_timeout=timeout,
+            entity_tag=entity_tag,
         )
 
     def decode_response(self, response: "httpx.Response") -> ResponseT:

@@ -15,6 +15,7 @@ from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.position_signer import PositionSigner
+from fedcausal.coordinator.read_admission import ReadAdmission
 from fedcausal.coordinator.replica_proofs import ReplicaProofs
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
@@ -68,6 +69,7 @@ class Node:
         # A sign-in needs no credential, and makes the leader send requests to the provider.
         self.sign_in_slots = asyncio.Semaphore(_MAX_SIGN_IN_COUNT)
         self.write_pacer = WritePacer()
+        self.read_admission = ReadAdmission()
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()
         volume = self.log_config.data_directory if self.log_config.data_directory.exists() else directory

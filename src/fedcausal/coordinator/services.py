@@ -4,7 +4,6 @@ import asyncio
 import copy
 from collections.abc import Callable, Hashable, Sequence
 from contextlib import nullcontext, suppress
-from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +11,7 @@ from msgspec.structs import replace
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_tests
 from fedcausal.coordinator.explanations import ExplanationReader
+from fedcausal.coordinator.readers import ReaderPool
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import SearchRecord
@@ -23,7 +23,7 @@ from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
-from fedcausal.protocol.errors import NotFoundError
+from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
 
 # Searches yield the processor to heartbeats and reads.
@@ -38,22 +38,16 @@ _FOLLOW_INTERVAL = 0.1
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
+# The key and the bookkeeping of a cached result.
+_RESULT_OVERHEAD_BYTES = 256
 
 
 def _conceal_document(content: bytes, concealment: Concealment) -> bytes:
     return encode_graph(concealment.conceal_graph(decode_graph(content)))
 
 
-class _Reader:
-    """One worker that serves reads in turn, so that a roster's index is in memory once."""
-
-    def __init__(self) -> None:
-        self.pool = WorkerPool(thread_count=1, niceness=0)
-        self._lock = asyncio.Lock()
-
-    async def run_task(self, task: messages.Task, handle_call: CallHandler) -> bytes:
-        async with self._lock:
-            return await self.pool.run_task(task, handle_call)
+def _get_result_size(result: bytes | str) -> int:
+    return len(result) + _RESULT_OVERHEAD_BYTES
 
 
 class Services:
@@ -67,8 +61,9 @@ class Services:
         self.answer_index = AnswerIndex(store)
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
         self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
-        self._interactive_reader, self._bulk_reader = _Reader(), _Reader()
-        self._pools = self.compute_pool, self._interactive_reader.pool, self._bulk_reader.pool
+        # The event loop and the readers' parent have a core each.
+        self._interactive_readers, self._bulk_readers = ReaderPool(thread_count - 2), ReaderPool()
+        self._pools = self.compute_pool, self._interactive_readers, self._bulk_readers
         # Serializes the commits of deletions and of ad-hoc tests, which depend on each other's result.
         self.deletion_lock = asyncio.Lock()
         # Serializes the changes of the dictionary and of schedules, which are checked against each other.
@@ -83,10 +78,9 @@ class Services:
         self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
         self._stability_lock = asyncio.Lock()
         self._graph_slots = asyncio.Semaphore(_GRAPH_TASK_COUNT)
-        self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=128 << 20, get_size=len)
-        self._test_results: AsyncCache[str, bytes] = AsyncCache(
-            capacity=16 << 20, get_size=lambda result: len(result) + 256
-        )
+        self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=256 << 20, get_size=len)
+        # A string is the message of a refusal.
+        self._read_results: AsyncCache[str, bytes | str] = AsyncCache(256 << 20, _get_result_size)
 
     def select_study(self, name: str) -> "Services":
         """Return the services of a further study. They share the workers, the ledgers and the caches."""
@@ -105,16 +99,28 @@ class Services:
     async def run_read_task(
         self, task: messages.Task, test_count: int = 1, handle_call: CallHandler | None = None
     ) -> bytes:
-        reader = self._interactive_reader if test_count <= _MAX_INTERACTIVE_TEST_COUNT else self._bulk_reader
-        return await reader.run_task(task, handle_call or self.handle_read_call)
+        """A task names all its inputs, also the withheld sites, so a short read is computed once.
+
+        That includes its refusal. A task with its own `handle_call` can write, and always runs.
+        """
+        if test_count > _MAX_INTERACTIVE_TEST_COUNT:
+            return await self._bulk_readers.run_task(task, handle_call or self.handle_read_call)
+        if handle_call:
+            return await self._interactive_readers.run_task(task, handle_call)
+
+        async def compute_result() -> bytes | str:
+            try:
+                return await self._interactive_readers.run_task(task, self.handle_read_call)
+            except InputError as error:
+                return str(error)
+
+        key = compute_digest(msgspec.msgpack.encode((self.store.study_name, task)))
+        if isinstance(result := await self._read_results.get_value(key, compute_result), str):
+            raise InputError(result)
+        return result
 
     async def find_tests(self, view: messages.RosterView, request: TestRequest) -> bytes:
-        """A view's segments never change, so each small result is computed once."""
-        load = partial(self.run_read_task, messages.FindTests(view, request), len(request.keys))
-        if len(request.keys) > _MAX_INTERACTIVE_TEST_COUNT:
-            return await load()
-        key = compute_digest(msgspec.msgpack.encode((view, request)))
-        return await self._test_results.get_value(key, load)
+        return await self.run_read_task(messages.FindTests(view, request), len(request.keys))
 
     async def run_export_task(self, task: messages.Task) -> bytes:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
@@ -128,7 +134,7 @@ class Services:
             return await self.compute_pool.run_task(task, self.handle_read_call)
 
     async def run_fit_task(self, task: messages.PlanFits | messages.AdvanceFit) -> bytes:
-        return await self._bulk_reader.run_task(task, self.handle_read_call)
+        return await self._bulk_readers.run_task(task, self.handle_read_call)
 
     async def present_graph(
         self, task: messages.PresentGraph | messages.ExportGraph | messages.CompareGraphs
@@ -142,24 +148,30 @@ class Services:
         """Return the JSON of a `PublishedGraph`. All readers share one copy."""
 
         async def encode_response() -> bytes:
-            content = await self.store.read_graph(graph.digest, local_only)
-            if withheld_sites := graph.roster.withheld_sites:
-                # Not in a worker: one takes seconds to start, and a lone replica must serve this at once.
-                concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
-                content = await asyncio.to_thread(_conceal_document, content, concealment)
-            document = msgspec.Raw(content)
+            document = msgspec.Raw(await self._read_concealed_graph(graph, local_only))
             return msgspec.json.encode(
                 PublishedGraph(graph.search_id, graph.published_at, graph.possibly_not_latest, document)  # type: ignore[arg-type]
             )
 
-        return await self._presentations.get_value((graph, local_only), encode_response)
+        key = self.store.study_name, replace(graph, fit_digests=()), local_only
+        return await self._presentations.get_value(key, encode_response)
+
+    async def _read_concealed_graph(self, graph: messages.GraphReference, local_only: bool) -> bytes:
+        withheld_sites = graph.roster.withheld_sites
+        if withheld_sites and not graph.possibly_not_latest:
+            # Decoding holds the interpreter lock, so a thread would stop consensus too.
+            return await self._bulk_readers.run_task(messages.ConcealGraph(graph), self.handle_read_call)
+        content = await self.store.read_graph(graph.digest, local_only)
+        if not withheld_sites:
+            return content
+        # A worker takes seconds to start, and a lone replica must serve this at once.
+        concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
+        return await asyncio.to_thread(_conceal_document, content, concealment)
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         if stored := await self._explanations.find_explanation(self.store, graph, x, y):
             return stored
-        pair = PairRequest(*sorted((x, y)))
-        task, key = messages.ExplainPair(graph, pair), (graph.digest, graph.roster, graph.fit_digests, pair)
-        return await self._presentations.get_value(key, lambda: self.run_read_task(task))
+        return await self.run_read_task(messages.ExplainPair(graph, PairRequest(*sorted((x, y)))))
 
     def build_graph_reference(
         self, search: SearchRecord, possibly_not_latest: bool

@@ -19,6 +19,10 @@ class UnavailableError(FedcausalError):
     exit_code = 3
 
 
+class OverloadedError(UnavailableError):
+    """The replica refused the request without any effect, because too many others wait."""
+
+
 class AuthorizationError(FedcausalError):
     """The credential is unknown or revoked, or its role does not permit the request."""
 

@@ -1,6 +1,7 @@
 """An HTTPS connection to whichever coordinator replica can serve a request."""
 
 import math
+import random
 import secrets
 import threading
 import time
@@ -39,7 +40,7 @@ CREDENTIAL_FORMAT_VERSION = 1
 STALE_HEADER = "Fedcausal-Stale"
 # On a 503 response from a follower: the leader's base URL.
 LEADER_HEADER = "Fedcausal-Leader"
-# On a 503 response to a write that had no effect: the same replica accepts it if it is sent again.
+# On a 503 response to a request that had no effect: the seconds after which this replica may accept it.
 RETRY_HEADER = "Retry-After"
 # On a request: equal in all its attempts, so that a write is applied once.
 IDEMPOTENCY_HEADER = "Idempotency-Key"
@@ -52,6 +53,8 @@ _CONNECT_TIMEOUT = 3.0
 _UNREACHABLE_DURATION = 120.0
 _MAX_BACKOFF = 0.5
 _MAX_RESEND_COUNT = 5
+_MAX_RETRY_DELAY = 10
+_NOT_MODIFIED_STATUS = 304
 # The largest report takes 10 s at 1 Mbit/s.
 _REPORT_TIMEOUT = 30.0
 
@@ -96,6 +99,8 @@ class Request:
     idempotency_key: str = field(default_factory=lambda: secrets.token_hex(16))
     # The value of POSITION_HEADER. Empty for none.
     position: str = ""
+    # The ETag of a response that the caller has.
+    entity_tag: str = ""
 
 
 @dataclass(frozen=True, eq=False)
@@ -124,6 +129,7 @@ class Connection:
         self.credential = credential
         self.witness = witness or Witness()
         self._max_response_size = max_response_size
+        self._has_size_limit = math.isfinite(max_response_size)
         self._retry_timeout = retry_timeout
         self._route = Route(credential.urls[0])
         # Notified when the route changes.
@@ -157,25 +163,32 @@ class Connection:
         params: Mapping[str, str | int | float | bool | list[str]] | None = None,
         response_timeout: float = 10.0,
         should_retry: bool = True,
+        entity_tag: str = "",
     ) -> httpx.Response:
-        """Return a 2xx response or a 409 (a lost compare-and-swap). Raise for any other outcome.
+        """Return a 2xx response, a 409 (a lost compare-and-swap), or a 304 for `entity_tag`, or raise.
 
         A response from a replica without a quorum is returned only after the others have been tried.
         Without `should_retry`, the request is repeated only once, at the leader that a follower names.
         """
-        request = Request(method, path, response_timeout, content, content_type, params)
+        request = Request(
+            method, path, response_timeout, content, content_type, params, entity_tag=entity_tag
+        )
         deadline = time.monotonic() + self._retry_timeout
         attempt_count = resend_count = 0
         failed_urls: set[str] = set()
         stale_response, last_refusal = None, ""
+        # By base URL of an overloaded replica: when it may be asked again.
+        retry_times: dict[str, float] = {}
         while True:
-            route, leader_url = self._route, ""
+            route, leader_url = self._route if attempt_count else self._choose_route(), ""
+            if route.url in retry_times:
+                time.sleep(max(0.0, retry_times.pop(route.url) - time.monotonic()))
             # A report presents no position, so it is never answered with a demand for another.
             position = "" if path == REPORT_PATH else self.witness.read_position()
             try:
                 response = self._send_attempt(route, replace(request, position=position))
             # A malformed host name or port of a proxy shows only when it is resolved.
-            except (httpx.TransportError, UnicodeError, OverflowError) as error:
+            except (httpx.TransportError, httpx.DecodingError, UnicodeError, OverflowError) as error:
                 with self._condition:
                     self._failure_times[route.url] = time.monotonic()
                 cause = f"{type(error).__name__}: {error}"
@@ -190,11 +203,14 @@ class Connection:
                 self.witness.record_position(response.headers.get(POSITION_HEADER, ""))
                 if needs_report := bool(position) and response.status_code == REPORT_REQUIRED_STATUS:
                     self._report_position(position, should_retry)
-                elif response.is_success and STALE_HEADER in response.headers:
+                elif response.status_code < 400 and STALE_HEADER in response.headers:
                     stale_response = response
                 elif response.status_code < 500:
                     return _check_status(response)
-                if (needs_report or RETRY_HEADER in response.headers) and resend_count < _MAX_RESEND_COUNT:
+                if retry_delay := _get_retry_delay(response):
+                    # The refused clients must not all return at the same time.
+                    retry_times[route.url] = time.monotonic() + retry_delay * random.uniform(1.0, 1.5)
+                elif (needs_report or RETRY_HEADER in response.headers) and resend_count < _MAX_RESEND_COUNT:
                     resend_count += 1
                     continue
                 cause, leader_url = _get_detail(response), response.headers.get(LEADER_HEADER, "")
@@ -218,6 +234,10 @@ class Connection:
             )
             if not should_retry and not (is_followed and attempt_count == 1):
                 raise failure
+
+    def _choose_route(self) -> Route:
+        """Return the route of a request's first attempt."""
+        return self._route
 
     def _report_position(self, position: str, should_retry: bool) -> None:
         content = msgspec.json.encode(self.witness.build_report(position))
@@ -248,6 +268,10 @@ class Connection:
         headers = {"Content-Type": request.content_type}
         if self.study_name:
             headers[STUDY_HEADER] = self.study_name
+        if request.entity_tag:
+            headers["If-None-Match"] = request.entity_tag
+        if not self._has_size_limit:
+            headers["Accept-Encoding"] = "gzip"
         if request.position:
             headers[POSITION_HEADER] = request.position
         if request.method != "GET" and self.credential.role != "site":
@@ -274,8 +298,9 @@ class Connection:
             return list(self._failure_times)
 
     def _read_response(self, stream: httpx.Response) -> httpx.Response:
+        """With a size limit nothing is decompressed, since a small body could expand without bound."""
         chunks = []
-        for chunk in stream.iter_raw():
+        for chunk in stream.iter_raw() if self._has_size_limit else stream.iter_bytes():
             if stream.num_bytes_downloaded > self._max_response_size:
                 raise httpx.ReadError(f"the response is larger than {self._max_response_size} bytes")
             chunks.append(chunk)
@@ -302,8 +327,13 @@ def _get_detail(response: httpx.Response) -> str:
         return f"HTTP status {response.status_code}"
 
 
+def _get_retry_delay(response: httpx.Response) -> int:
+    text = response.headers.get(RETRY_HEADER, "")
+    return min(int(text), _MAX_RETRY_DELAY) if text.isdecimal() and len(text) < 10 else 0
+
+
 def _check_status(response: httpx.Response) -> httpx.Response:
-    if response.is_success or response.status_code == 409:
+    if response.is_success or response.status_code in (_NOT_MODIFIED_STATUS, 409):
         return response
     if response.status_code in (401, 403):
         raise AuthorizationError(_get_detail(response))

@@ -89,8 +89,9 @@ def create_app(node: Node) -> Starlette:
         started_at = time.perf_counter()
         try:
             response = await handle_request(node, operation, request)
-            if operation.endpoint.role != "site":
-                response = await large_responses.convert_response(request, response)
+            if (endpoint := operation.endpoint).role != "site":
+                has_tag = (endpoint.method, endpoint.role, response.status_code) == ("GET", "viewer", 200)
+                response = await large_responses.convert_response(request, response, has_tag)
         except asyncio.CancelledError:
             # Only a shutdown cancels a request. uvicorn would log it as an error.
             return build_json_response({"detail": "the replica is stopping"}, 503)

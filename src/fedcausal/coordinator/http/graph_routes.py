@@ -2,12 +2,14 @@
 
 import asyncio
 from functools import partial
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
 from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
+from fedcausal.api import graph_parts
 from fedcausal.coordinator.consent import conceal_graph
 from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
 from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
@@ -30,6 +32,17 @@ router = Router()
 async def get_graph(context: Context) -> bytes:
     is_local = not context.has_quorum and context.path["search_id"] == api.LATEST
     return await context.node.services.encode_published_graph(await resolve_graph(context), is_local)
+
+
+@router.serve(graph_parts.LIST_EDGES, Consistency.QUORUM)
+async def list_edges(context: Context) -> bytes:
+    return await context.node.services.run_read_task(messages.ListEdges(await resolve_graph(context)))
+
+
+@router.serve(graph_parts.LIST_SEPARATIONS, Consistency.QUORUM)
+async def list_separations(context: Context, request: graph_parts.SeparationRequest) -> bytes:
+    task = messages.ListSeparations(await resolve_graph(context), request)
+    return await context.node.services.run_read_task(task)
 
 
 @router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)
@@ -160,7 +173,7 @@ async def _find_graph(context: Context, search_id: str | None) -> messages.Graph
     search_id = search_id or context.path["search_id"]
     if search_id != api.LATEST and context.has_quorum:
         return build_reference(context.state.get_search(search_id))
-    searches = list(context.state.iterate_official_searches())
+    searches = list(islice(context.state.iterate_official_searches(), 1 if context.has_quorum else None))
     if not searches:
         raise NotFoundError("no official graph is published yet")
     await context.node.require_durable_graph()

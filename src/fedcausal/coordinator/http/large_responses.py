@@ -8,11 +8,13 @@ import asyncio
 import gzip
 from collections.abc import AsyncIterator
 from functools import partial
+from typing import NamedTuple
 
 from starlette.requests import Request
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.coordinator.storage.cache import AsyncCache
+from fedcausal.protocol.encoding import compute_digest
 
 CHUNK_BYTES = 128 << 10
 # Over all connections, in one iteration of the event loop.
@@ -21,21 +23,42 @@ _CACHE_BYTES = 256 << 20
 _COMPRESSION_LEVEL = 3
 
 
+class _EncodedBody(NamedTuple):
+    # Of the original, which stays in memory as the cache's key.
+    byte_count: int
+    tag: str
+    compressed: bytes
+
+
 class LargeResponses:
     def __init__(self) -> None:
         self._chunk_slots = asyncio.Semaphore(MAX_CHUNKS_PER_ITERATION)
-        # By body: its length, which counts because the key stays in memory, and its compressed form.
-        self._compressed_bodies: AsyncCache[bytes, tuple[int, bytes]] = AsyncCache(
-            _CACHE_BYTES, get_size=lambda entry: entry[0] + len(entry[1])
+        self._encoded_bodies: AsyncCache[bytes, _EncodedBody] = AsyncCache(
+            _CACHE_BYTES, get_size=lambda entry: entry.byte_count + len(entry.compressed)
         )
 
-    async def convert_response(self, request: Request, response: Response) -> Response:
-        """Return a large `response` as a stream, compressed once for all clients that accept gzip."""
-        if isinstance(response, StreamingResponse) or len(response.body) <= CHUNK_BYTES:
+    async def convert_response(self, request: Request, response: Response, has_tag: bool = False) -> Response:
+        """Return a large `response` as a stream, compressed once for all clients that accept gzip.
+
+        With `has_tag`, add an ETag, and return 304 if the request has it. It is the hash of the body that
+        this request would get, so it follows every new graph and every change of consent.
+        """
+        if isinstance(response, StreamingResponse):
             return response
         body, headers = bytes(response.body), response.headers
+        is_large = len(body) > CHUNK_BYTES
+        encoded = (
+            await self._encoded_bodies.get_value(body, partial(_encode_body, body)) if is_large else None
+        )
+        if has_tag:
+            headers["ETag"] = tag = encoded.tag if encoded else _compute_tag(body)
+            if tag.removeprefix("W/") in request.headers.get("If-None-Match", ""):
+                del headers["Content-Length"]
+                return Response(status_code=304, headers=headers)
+        if encoded is None:
+            return response
         if "gzip" in request.headers.get("Accept-Encoding", "").replace(",", " ").split():
-            _, body = await self._compressed_bodies.get_value(body, partial(_compress_body, body))
+            body = encoded.compressed
             headers["Content-Encoding"] = "gzip"
             headers["Content-Length"] = str(len(body))
         headers.add_vary_header("Accept-Encoding")
@@ -49,5 +72,11 @@ class LargeResponses:
             yield body[start : start + CHUNK_BYTES]
 
 
-async def _compress_body(body: bytes) -> tuple[int, bytes]:
-    return len(body), await asyncio.to_thread(gzip.compress, body, _COMPRESSION_LEVEL, mtime=0)
+def _compute_tag(body: bytes) -> str:
+    """It is weak, because the compressed body has the same one."""
+    return f'W/"{compute_digest(body)[:32]}"'
+
+
+async def _encode_body(body: bytes) -> _EncodedBody:
+    compressed = await asyncio.to_thread(gzip.compress, body, _COMPRESSION_LEVEL, mtime=0)
+    return _EncodedBody(len(body), await asyncio.to_thread(_compute_tag, body), compressed)

@@ -44,6 +44,7 @@ from fedcausal.protocol.errors import (
     FedcausalError,
     InputError,
     NotFoundError,
+    OverloadedError,
     UnavailableError,
 )
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition
@@ -67,6 +68,8 @@ _FORWARDED_HEADER = "Fedcausal-Forwarded"
 _WRITE_NUMBER_HEADER = "Fedcausal-Write-Number"
 # Short, so that a client moves on quickly from a replica that is cut off.
 _QUORUM_TIMEOUT = 1.5
+# In whole seconds.
+_OVERLOAD_RETRY_DELAY = 1
 
 
 class ReportRequiredError(FedcausalError):
@@ -278,7 +281,7 @@ async def _build_response(
             context.select_study(request.headers.get(STUDY_HEADER, ""))
         response = _encode_result(operation.endpoint, await _schedule_handler(operation, context, request))
     except FedcausalError as error:
-        return _build_error_response(node, error)
+        return _build_error_response(node, operation, error)
     if operation.consistency is Consistency.PREFER_QUORUM and not context.has_quorum:
         response.headers[STALE_HEADER] = "true"
     if statement and context.caller:
@@ -295,6 +298,9 @@ async def _schedule_handler(operation: Operation, context: Context, request: Req
             return await _call_handler(operation, context, request)
     if operation.priority is Priority.INTERACTIVE:
         context.node.write_pacer.record_read()
+    if operation.endpoint.role == "viewer":
+        # Reads that have waited for one quorum round would otherwise all run in one iteration.
+        await context.node.read_admission.admit_read()
     return await _call_handler(operation, context, request)
 
 
@@ -511,10 +517,14 @@ async def _build_context(
     return context
 
 
-def _build_error_response(node: Node, error: FedcausalError) -> Response:
+def _build_error_response(node: Node, operation: Operation, error: FedcausalError) -> Response:
     status_code = next((code for kind, code in _STATUS_CODES.items() if isinstance(error, kind)), 500)
     response = build_json_response({"detail": str(error)}, status_code)
-    if status_code == 503 and (leader_url := node.get_leader_url()):
+    # Reads that followed the header would gather on the leader, which may be the replica that has failed.
+    needs_leader = operation.endpoint.role != "viewer"
+    if isinstance(error, OverloadedError):
+        response.headers[RETRY_HEADER] = str(_OVERLOAD_RETRY_DELAY)
+    elif status_code == 503 and needs_leader and (leader_url := node.get_leader_url()):
         response.headers[LEADER_HEADER] = leader_url
     if isinstance(error, StaleWriteError):
         response.headers[RETRY_HEADER] = "0"

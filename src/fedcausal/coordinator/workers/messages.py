@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from fedcausal.api.endpoints import PairRequest, TestPageRequest, TestRequest
+from fedcausal.api.graph_parts import SeparationRequest
 from fedcausal.effects.fit_messages import EffectRequest, FitRequest
 from fedcausal.effects.fit_records import FitBudget
 from fedcausal.evidence.bundle.archive import CohortKey, Signing
@@ -148,6 +149,28 @@ class ExplainGraph(Message, frozen=True):
     graph: GraphReference
 
 
+class ListEdges(Message, frozen=True):
+    graph: GraphReference
+
+
+class ListSeparations(Message, frozen=True):
+    graph: GraphReference
+    request: SeparationRequest
+
+
+class ConcealGraph(Message, frozen=True):
+    """The result is the graph's document, without the statistics of its withheld sites."""
+
+    graph: GraphReference
+
+
+class ForkReader(Message, frozen=True):
+    """The worker loads what reads of `graph` share, and forks. See `fork_reader`."""
+
+    socket_path: str
+    graph: GraphReference | None
+
+
 class PresentGraph(Message, frozen=True):
     graph: GraphReference
     presentation: Literal["view", "stability", "report"]
@@ -189,6 +212,10 @@ Task = (
     | PlanFits
     | AdvanceFit
     | ExplainGraph
+    | ListEdges
+    | ListSeparations
+    | ConcealGraph
+    | ForkReader
     | PresentGraph
     | ExportGraph
     | CompareGraphs

@@ -2,17 +2,21 @@
 
 from collections import OrderedDict
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
 
 import msgspec
 
 from fedcausal.api import endpoints as api
+from fedcausal.api.graph_parts import EdgeList, SeparationPage
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
 from fedcausal.coordinator.workers.following import FollowedTests
+from fedcausal.coordinator.workers.forking import fork_reader
+from fedcausal.coordinator.workers.separation_index import SeparationIndex
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import Progress
@@ -40,6 +44,7 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import InspectedTest, Inspector
 from fedcausal.independence.segments import encode_segment
+from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import GraphDocument, TestKey, decode_graph, encode_graph
 from fedcausal.protocol.plans import encode_round_content
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
@@ -64,6 +69,12 @@ class TaskRunner:
         self._thread_count, self._engines = thread_count, EngineCache()
         self._rosters: OrderedDict[str, _CachedRoster] = OrderedDict()
         self._read_graph = lru_cache(_CACHED_ROSTER_COUNT)(self._load_graph)
+        self._index_separations = lru_cache(_CACHED_ROSTER_COUNT)(
+            lambda digest: SeparationIndex(self._read_graph(digest))
+        )
+        self._get_concealment = lru_cache(_CACHED_ROSTER_COUNT)(
+            lambda view: Concealment(self._read_roster(view), view.withheld_sites)
+        )
         self._get_explainer = lru_cache(_CACHED_ROSTER_COUNT)(self._create_explainer)
 
     def run_task(self, task: messages.Task) -> bytes:
@@ -118,6 +129,18 @@ class TaskRunner:
                 return encode_fit(self._advance_fit(task))
             case messages.ExplainGraph(graph):
                 return encode_explanations(self._explain_graph(graph))
+            case messages.ListEdges(graph):
+                return msgspec.json.encode(self._list_edges(graph))
+            case messages.ListSeparations(graph, separation_request):
+                count, found_pairs = self._index_separations(graph.digest).find_page(separation_request)
+                concealed = tuple(map(self._get_concealment(graph.roster).conceal_finding, found_pairs))
+                return msgspec.json.encode(SeparationPage(graph.search_id, count, concealed))
+            case messages.ConcealGraph(graph):
+                return encode_graph(self._conceal_graph(graph))
+            case messages.ForkReader(socket_path, shared_graph):
+                if shared_graph:
+                    self._load_shared_data(shared_graph)
+                return fork_reader(self._channel, socket_path)
             case messages.PresentGraph():
                 return self._present_graph(task)
             case messages.ExportGraph(graph, options):
@@ -257,10 +280,8 @@ class TaskRunner:
             return start_bundle(file, content)
 
     def _get_graph_inspector(self, graph: messages.GraphReference) -> Inspector:
-        """Return an inspector with exactly the tests of the graph's bundle, whatever was read before."""
-        view, cached = graph.roster, self._rosters.get(graph.roster.digest)
-        has_later_tests = cached and len(cached.test_segments) > len(view.test_segments)
-        return self._get_inspector(view, f":{len(view.test_segments)}" if has_later_tests else "")
+        """Return an inspector with exactly the tests of the graph's bundle. No later test changes it."""
+        return self._get_inspector(graph.roster, f":{len(graph.roster.test_segments)}")
 
     def _get_inspector(self, view: messages.RosterView, key_suffix: str = "") -> Inspector:
         """Return a cached inspector that has indexed at least the view's segments."""
@@ -276,7 +297,7 @@ class TaskRunner:
                 Inspector(roster, source, decided_tests, self._thread_count, cache=self._engines), []
             )
         self._rosters[view.digest + key_suffix] = cached
-        if len(self._rosters) > _CACHED_ROSTER_COUNT:
+        if len(self._rosters) > _CACHED_ROSTER_COUNT + 1:
             self._rosters.popitem(last=False)
         digests = view.test_segments[len(cached.test_segments) :]
         for digest, content in zip(digests, self._channel.read_segments(digests), strict=True):
@@ -294,8 +315,24 @@ class TaskRunner:
         return decode_graph(unpack_document(self._channel.read_segment(digest)))
 
     def _conceal_graph(self, graph: messages.GraphReference) -> GraphDocument:
-        concealment = Concealment(self._read_roster(graph.roster), graph.roster.withheld_sites)
-        return concealment.conceal_graph(self._read_graph(graph.digest))
+        return self._get_concealment(graph.roster).conceal_graph(self._read_graph(graph.digest))
+
+    def _list_edges(self, reference: messages.GraphReference) -> EdgeList:
+        graph = self._read_graph(reference.digest)
+        edges = tuple(map(self._get_concealment(reference.roster).conceal_finding, graph.edges))
+        return EdgeList(
+            reference.search_id, reference.published_at, graph.roster_version, graph.variables, edges
+        )
+
+    def _load_shared_data(self, reference: messages.GraphReference) -> None:
+        """Explain two pairs, which loads the answers, the indices and the kernels that any read needs."""
+        graph, explainer = self._read_graph(reference.digest), self._find_explainer(reference)
+        self._index_separations(reference.digest)
+        self._get_inspector(reference.roster)
+        pairs = [(edge.source, edge.target) for edge in graph.edges[:1]]
+        for x, y in (*pairs, *((item.x, item.y) for item in graph.separated[:1])):
+            with suppress(InputError, NotFoundError):
+                explainer.explain_pair(x, y)
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:
         return self._get_explainer(

@@ -1,0 +1,83 @@
+"""The replica's side of `ForkReader`: a worker whose parent is another worker."""
+
+import asyncio
+import os
+import signal
+import socket
+import tempfile
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from fedcausal.coordinator.workers import liveness, messages
+from fedcausal.coordinator.workers.pool import _Worker
+
+_START_TIMEOUT = 10.0
+
+
+class _ForkedProcess:
+    """The process holds the other end of `connection`, so its id is not reused while that is open."""
+
+    def __init__(self, pid: int, connection: socket.socket) -> None:
+        self.pid, self._connection = pid, connection
+
+    def has_exited(self) -> bool:
+        try:
+            return not self._connection.recv(1, socket.MSG_PEEK)
+        except BlockingIOError:
+            return False
+        except OSError:
+            return True
+
+    def send_signal(self, signal_number: int) -> None:
+        if not self.has_exited():
+            with suppress(ProcessLookupError):
+                os.kill(self.pid, signal_number)
+
+
+class ForkedWorker(_Worker):
+    _process: _ForkedProcess  # type: ignore[assignment]
+
+    def __init__(self, pid: int, connection: socket.socket) -> None:
+        self._socket, self._process = connection, _ForkedProcess(pid, connection)
+        self._streams, self._has_task = None, False
+        self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
+
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
+    @property
+    def is_reusable(self) -> bool:
+        return not self._has_task
+
+    def stop(self) -> None:
+        self._process.send_signal(signal.SIGKILL)
+        (self._streams[1] if self._streams else self._socket).close()
+
+    async def _describe_exit(self) -> messages.WorkerCrashedError:
+        return messages.WorkerCrashedError(f"reader process {self.pid} exited")
+
+
+async def start_forked_worker(run_fork_task: Callable[[str], Awaitable[bytes]]) -> ForkedWorker:
+    """`run_fork_task` takes a socket path, and runs `ForkReader`. Raise OSError if no child starts."""
+    loop = asyncio.get_running_loop()
+    # Only this user can enter the directory.
+    with (
+        tempfile.TemporaryDirectory(prefix="fedcausal-") as directory,
+        socket.create_server(path := f"{directory}/reader", family=socket.AF_UNIX) as listener,
+    ):
+        listener.setblocking(False)
+        pid = int(await run_fork_task(path))
+        connection, _ = listener.accept()
+    connection.setblocking(False)
+    worker = ForkedWorker(pid, connection)
+    try:
+        # The child ends the task too, with an empty result.
+        expected = messages.encode_frame_head(messages.Success(), 0)
+        async with asyncio.timeout(_START_TIMEOUT):
+            if await loop.sock_recv(connection, len(expected)) != expected:
+                raise ConnectionError(f"reader process {pid} exited at its start")
+    except BaseException:
+        worker.stop()
+        raise
+    return worker
