@@ -2,8 +2,8 @@
 
 python -m benchmarks.analyst_cluster DIRECTORY [--variables 300] [--replicas 3] [--cores 8] [CASE...]
 
-The first call simulates a study and publishes its graph in DIRECTORY. A case is `steady`, or `kill` or `pause`
-of the leader, 2 s into the timed load. The analysts get the cores that no replica has, or else all.
+The first call simulates a study and publishes its graph in DIRECTORY. A case is `steady`, or `kill` or
+`pause` of the leader, 2 s into the timed load. The analysts get the cores that no replica has, or else all.
 """
 
 import argparse
@@ -20,7 +20,7 @@ import numpy as np
 from benchmarks.analyst_load import Workload, add_load_options, measure_load
 from fedcausal.client import Client
 from fedcausal.simulation.local_cluster import LocalCluster, create_local_cluster
-from fedcausal.simulation.local_study import read_local_study
+from fedcausal.simulation.local_study import open_study
 from testbed.coordinator_cluster import wait_until
 
 FAULT_DELAY = 2.0
@@ -39,7 +39,7 @@ def publish_graph(options):
     subprocess.run(command, check=True, capture_output=True)
     directory = options.directory / "cluster"
     with (
-        create_local_cluster(read_local_study(study), 1, directory, options.replicas) as cluster,
+        create_local_cluster(open_study(study), 1, directory, options.replicas) as cluster,
         cluster,
         Client(cluster.read_credential(), retry_timeout=120) as client,
     ):

@@ -2,9 +2,9 @@
 
 python -m benchmarks.analyst_load CREDENTIAL [--analysts 200] [--duration 30] [--searches]
 
-Keys follow a Zipf distribution over all pairs of the official graph, edges first, and over 50,000 of its tests.
-Every response is checked against the graph or the list of tests, and against all other responses to its request.
-One more client deletes a schedule that does not exist five times a second, which is a write without an effect.
+Keys follow a Zipf distribution over all pairs of the official graph, edges first, and over 50,000 tests.
+Every response is checked against the graph or the list of tests, and against the others to its request.
+One more client deletes a schedule that does not exist five times a second: a write without an effect.
 `benchmarks.analyst_cluster` runs this against replicas on this machine, with faults.
 """
 
@@ -169,7 +169,7 @@ def run_searches(credential, stop_time, states):
 
 
 def measure_load(credential, workload, options, start_faults=None):
-    """Print the figures, and return whether every response was right. `start_faults` runs after the warm-up."""
+    """Print the figures, and return whether all responses were right. `start_faults` follows the warm-up."""
     # A collection would scan the whole graph in every process.
     gc.freeze()
     start_time = time.monotonic() + options.warm_up
