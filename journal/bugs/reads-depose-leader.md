@@ -7,6 +7,6 @@
 **Fix.** The response is encoded once for all readers. Every response to an analyst of over 128 KiB is sent in chunks, at most 8 in one iteration of the loop over all connections.
 It is compressed once, in a thread, for clients that accept gzip. A slot is not held during a write, so a client that stops reading delays nobody.
 
-**Not done.** The Python client asks for no compression, since the same connection protects a site's memory from a dishonest coordinator. There is no ETag, and separated pairs are not paged.
+[Serving analysts](../serving-analysts.md) later added the ETag, the pages of separated pairs, and compression in the Python client. A site still decompresses nothing.
 
 **Test.** `tests/coordinator/test_large_responses.py`.

@@ -3,7 +3,7 @@
 import asyncio
 import copy
 from collections.abc import Callable, Hashable, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, T
 from fedcausal.coordinator.consent import conceal_tests
 from fedcausal.coordinator.explanations import ExplanationReader
 from fedcausal.coordinator.readers import ReaderPool
+from fedcausal.coordinator.search_admission import SearchAdmission, estimate_search_bytes
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import SearchRecord
@@ -25,6 +26,9 @@ from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
+from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.settings import SearchSettings
+from fedcausal.runtime.memory import read_memory_limit
 
 # Searches yield the processor to heartbeats and reads.
 _COMPUTE_NICENESS = 5
@@ -70,6 +74,7 @@ class Services:
         self.settings_lock = asyncio.Lock()
         # Serializes the submissions of fits, which draw on one allowance.
         self.fit_lock = asyncio.Lock()
+        self.search_admission = SearchAdmission(read_memory_limit())
         self._explanations = ExplanationReader()
         self._standby: Standby | None = None
         # The last plan round that this replica has derived as a follower, by the version of its sources.
@@ -95,6 +100,12 @@ class Services:
 
     def describe_worker_faults(self) -> tuple[str, ...]:
         return tuple(fault for pool in self._pools for fault in pool.describe_faults())
+
+    def reserve_search_memory(
+        self, roster: Roster, settings: SearchSettings
+    ) -> AbstractAsyncContextManager[None]:
+        byte_count = estimate_search_bytes(roster, settings)
+        return self.search_admission.reserve_memory(byte_count, settings.kind == "official")
 
     async def run_read_task(
         self, task: messages.Task, test_count: int = 1, handle_call: CallHandler | None = None

@@ -117,7 +117,7 @@ class SearchRun:
         self._tracker.update_progress(phase="queue", depth=None, pending_sites=())
         verifier_build = start_verifier_build()
         grace_period = GracePeriod(self._collector, self._status.excluded_sites)
-        graph = await grace_period.run_unless_returned(self._compute_graph(compute_slots))
+        graph = await grace_period.run_unless_returned(self._compute_graph(roster, compute_slots))
         if graph is None:
             return
         content = await asyncio.to_thread(encode_pack, [graph])
@@ -129,8 +129,8 @@ class SearchRun:
             await check_consent(self._store, roster)
             await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))
 
-    async def _compute_graph(self, compute_slots: asyncio.Semaphore) -> bytes | None:
-        async with compute_slots:
+    async def _compute_graph(self, roster: Roster, compute_slots: asyncio.Semaphore) -> bytes | None:
+        async with compute_slots, self._services.reserve_search_memory(roster, self._status.settings):
             return await SearchAttempt(
                 self._services, self._writer, self._tracker, self._status
             ).compute_graph()

@@ -1,0 +1,78 @@
+"""Neither reads nor searches can take the event loop or the memory that consensus needs."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from fedcausal.coordinator import read_admission
+from fedcausal.coordinator.read_admission import MAX_READS_PER_ITERATION, ReadAdmission
+from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission
+from fedcausal.protocol.errors import OverloadedError
+from testbed.coordinator_cluster import wait_until
+
+
+def test_reads_start_in_order_and_few_in_each_loop_iteration(monkeypatch):
+    monkeypatch.setattr(read_admission, "MAX_WAITING_READ_COUNT", 100)
+    admission, iterations = ReadAdmission(), [[]]
+
+    async def run_read(index):
+        await admission.admit_read()
+        iterations[-1].append(index)
+
+    async def run_burst():
+        reads = asyncio.gather(*map(run_read, range(150)), return_exceptions=True)
+        while not reads.done():
+            iterations.append([])
+            await asyncio.sleep(0)
+        await run_read("later")
+        return await reads
+
+    admitted_count = 100 + MAX_READS_PER_ITERATION
+    outcomes = asyncio.run(run_burst())
+    assert list(itertools.chain(*iterations)) == [*range(admitted_count), "later"]
+    assert max(map(len, iterations)) == MAX_READS_PER_ITERATION
+    assert all(isinstance(outcome, OverloadedError) for outcome in outcomes[admitted_count:])
+
+
+@pytest.mark.parametrize(
+    ("sizes", "expected"),
+    [
+        ({"a": 40, "b": 40, "c": 40}, ["a", "ab", "bc"]),
+        # A small search does not pass a larger one, which would then never start.
+        ({"a": 60, "b": 60, "c": 10}, ["a", "b", "bc"]),
+        ({"a": 60, "b": 500, "c": 10}, ["a", "b", "c"]),
+        ({"a": 60, "b": 60, "O": 60}, ["a", "O", "b"]),
+        ({"a": 60, "b": 60, "O": 30}, ["a", "aO", "Ob"]),
+    ],
+)
+def test_searches_start_when_their_memory_fits(sizes, expected):
+    """An upper-case name is official. Each entry of `expected` lists the running searches after a start."""
+    admission, running, starts = SearchAdmission(round(100 / MEMORY_SHARE)), [], []
+
+    async def run_search(name):
+        async with admission.reserve_memory(sizes[name], name.isupper()):
+            running.append(name)
+            starts.append("".join(running))
+            await asyncio.Event().wait()
+
+    async def run_searches():
+        tasks = {name: asyncio.create_task(run_search(name)) for name in sizes}
+        for _ in sizes:
+            for _ in range(10):
+                await asyncio.sleep(0)
+            tasks[running.pop(0)].cancel()
+
+    asyncio.run(run_searches())
+    assert starts == expected
+
+
+def test_search_waits_in_the_queue_for_memory(cluster, create_site):
+    create_site().start()
+    reservation = cluster.nodes["replica-1"].services.search_admission.reserve_memory(1 << 60, True)
+    cluster.run_coroutine(reservation.__aenter__())
+    search_id = cluster.submit_search(max_depth=0)
+    wait_until(lambda: cluster.nodes["replica-1"].services.search_admission._waiting)
+    assert cluster.get_status(search_id).finished_at is None
+    cluster.run_coroutine(reservation.__aexit__(None, None, None))
+    cluster.wait_for_graph(search_id)
