@@ -6,7 +6,15 @@ import msgspec
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from fedcausal.api import audit, explanations, population_endpoints, sign_in, study_endpoints, webhooks
+from fedcausal.api import (
+    audit,
+    explanations,
+    graph_parts,
+    population_endpoints,
+    sign_in,
+    study_endpoints,
+    webhooks,
+)
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.archive import archive_searches
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
@@ -26,6 +34,7 @@ ENDPOINTS = [
         audit,
         endpoints,
         explanations,
+        graph_parts,
         population_endpoints,
         sign_in,
         study_endpoints,

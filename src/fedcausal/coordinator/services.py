@@ -2,8 +2,8 @@
 
 import asyncio
 import copy
-from collections.abc import Callable, Hashable, Sequence
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from collections.abc import AsyncIterator, Callable, Hashable, Sequence
+from contextlib import asynccontextmanager, nullcontext, suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -101,11 +101,14 @@ class Services:
     def describe_worker_faults(self) -> tuple[str, ...]:
         return tuple(fault for pool in self._pools for fault in pool.describe_faults())
 
-    def reserve_search_memory(
-        self, roster: Roster, settings: SearchSettings
-    ) -> AbstractAsyncContextManager[None]:
+    @asynccontextmanager
+    async def admit_search(
+        self, slots: asyncio.Semaphore, roster: Roster, settings: SearchSettings
+    ) -> AsyncIterator[None]:
+        """Hold one of `slots`, and the memory for a search on this machine."""
         byte_count = estimate_search_bytes(roster, settings)
-        return self.search_admission.reserve_memory(byte_count, settings.kind == "official")
+        async with slots, self.search_admission.reserve_memory(byte_count, settings.kind == "official"):
+            yield
 
     async def run_read_task(
         self, task: messages.Task, test_count: int = 1, handle_call: CallHandler | None = None

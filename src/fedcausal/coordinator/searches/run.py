@@ -130,7 +130,7 @@ class SearchRun:
             await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))
 
     async def _compute_graph(self, roster: Roster, compute_slots: asyncio.Semaphore) -> bytes | None:
-        async with compute_slots, self._services.reserve_search_memory(roster, self._status.settings):
+        async with self._services.admit_search(compute_slots, roster, self._status.settings):
             return await SearchAttempt(
                 self._services, self._writer, self._tracker, self._status
             ).compute_graph()
