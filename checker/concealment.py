@@ -37,6 +37,9 @@ def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) 
             actual == _conceal_finding(expected, may_conceal, is_pair_held) for is_pair_held in (True, False)
         )
 
+    # These notes compare the sites' values.
+    notes = [note for note in complete.get("notes", ()) if not note.startswith("Data check: ")]
+    graph, complete = {"notes": []} | graph, complete | {"notes": notes}
     names = ("edges", "separated", "consistent_graphs")
     return graph.keys() == complete.keys() and all(
         are_equivalent(value, complete[name]) if name in names else value == complete[name]

@@ -71,7 +71,8 @@ class Consortium:
         """Return the roster, after comparing the graph with its bundle and with the reference."""
         path = self.directory / f"{graph.search_id}.zip"
         self.client.download_evidence(path, graph.search_id)
-        assert verify_bundle(path).outcome == "consistent"
+        report = verify_bundle(path)
+        assert report.outcome == "consistent", report.checks
         roster = LocalGraph(path).roster
         assert run_roster_reference(roster, graph.document, self.exports, SEED).graph == graph.document
         return roster

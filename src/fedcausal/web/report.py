@@ -10,7 +10,7 @@ from fedcausal.effects.fit_records import Fit
 from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.description.results import DescriptionRequest
-from fedcausal.evidence.description.summaries import describe_variables, is_describable
+from fedcausal.evidence.description.summaries import describe_variables
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.publication import compute_explanations
 from fedcausal.evidence.explanation.published import (
@@ -20,6 +20,7 @@ from fedcausal.evidence.explanation.published import (
     create_explainer,
 )
 from fedcausal.evidence.explanation.stability import EdgeStability
+from fedcausal.evidence.releases import is_recomputable
 from fedcausal.evidence.wording import round_upper_bound
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.graph_document import GraphDocument
@@ -120,7 +121,7 @@ def render_report(
 
 
 def _render_variables(roster: Roster, inspector: Inspector | None, withheld_sites: Collection[str]) -> str:
-    if inspector is None or not is_describable(roster):
+    if inspector is None or not is_recomputable(roster):
         return ""
     description = describe_variables(roster, inspector.source, withheld_sites, DescriptionRequest())
     return str(create_variable_table(description))

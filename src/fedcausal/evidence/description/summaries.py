@@ -10,7 +10,7 @@ from fedcausal.evidence.description.distributions import estimate_quartiles
 from fedcausal.evidence.description.groups import summarize_groups
 from fedcausal.evidence.description.results import Description, DescriptionRequest, Estimate, VariableSummary
 from fedcausal.evidence.explanation.explainer import check_variables
-from fedcausal.evidence.releases import describe_release
+from fedcausal.evidence.releases import describe_release, is_recomputable
 from fedcausal.independence.site_differences import GATE_NOISE_RATIO, SiteMarginal, find_site_differences
 from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.dictionary import Dictionary
@@ -18,21 +18,15 @@ from fedcausal.protocol.dictionary_types import get_declared_type
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import Roster
 
-# The first whose rosters have answers of version 4.
-_FIRST_TEST_CODE_VERSION = 8
 # A continuous variable spends only 0.3 of its rho on the histogram that has its counts.
 _CONTINUOUS_NOISE_RATIO = 1.8
-
-
-def is_describable(roster: Roster) -> bool:
-    return roster.test_code_version >= _FIRST_TEST_CODE_VERSION
 
 
 def describe_variables(
     roster: Roster, source: AnswerSource, withheld_sites: Collection[str], request: DescriptionRequest
 ) -> Description:
     """Read no answer of `withheld_sites`."""
-    if not is_describable(roster):
+    if not is_recomputable(roster):
         raise InputError(f"this release cannot read the graph's answers: {describe_release(roster)}")
     if request.by and request.by_site:
         raise InputError("the groups are either the sites or the levels of a variable, not both")
