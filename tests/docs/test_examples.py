@@ -22,6 +22,8 @@ TESTED_PAGES = {
     "docs/analysts.md",
     "docs/api.md",
     "docs/audit.md",
+    # By tests/system/test_compute_pool.py.
+    "docs/compute.md",
     "docs/effects.md",
     "docs/evidence.md",
     "docs/local-runs.md",

@@ -15,7 +15,7 @@ PAGES = ["README.md", *sorted(f"docs/{path.name}" for path in (REPOSITORY / "doc
 # Installation, system administration, and the project's own tests and benchmarks.
 _SKIPPED_COMMAND = re.compile(r"#|(sudo|uv|pip|python|pytest|env|taskset) ")
 _DEFINITION = re.compile(r"export |\w+=|\w+\(\) ")
-_SERVICE = re.compile(r"fedcausal (site serve|coordinator serve|cluster up) ")
+_SERVICE = re.compile(r"fedcausal (site serve|coordinator serve|cluster up|compute (scheduler|worker)) ")
 
 
 def read_page(page):

@@ -263,6 +263,8 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     forced_removals: tuple[str, ...]
     # The responding replica's workers that stalled or failed in the last 15 minutes.
     worker_faults: tuple[str, ...] = ()
+    # Of each compute machine that this replica can use, by its name.
+    compute_slots: dict[str, int] = {}
     # Members with a slow disk or link, or that lag behind the leader. `detail` names the cause.
     slow_replicas: tuple[str, ...] = ()
     # All former members since the last restore. A new credential refuses their certificates.

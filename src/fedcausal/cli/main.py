@@ -17,6 +17,7 @@ from fedcausal.cli import (
     analyst_population,
     analyst_search,
     bill_of_materials,
+    compute,
     data,
     local,
     operator,
@@ -81,6 +82,7 @@ operator.cluster_app.command("webhook")(operator_webhook.show_webhook_command)
 operator.cluster_app.command("delete-webhook")(operator_webhook.delete_webhook_command)
 app.add_typer(operator.cluster_app, name="cluster", rich_help_panel=_DEPLOYMENT_PANEL)
 app.add_typer(operator.coordinator_app, name="coordinator", rich_help_panel=_DEPLOYMENT_PANEL)
+app.add_typer(compute.compute_app, name="compute", rich_help_panel=_DEPLOYMENT_PANEL)
 app.command("sbom", rich_help_panel=_DEPLOYMENT_PANEL)(bill_of_materials.write_sbom_command)
 app.add_typer(study.study_app, name="study", rich_help_panel=_DEPLOYMENT_PANEL)
 for group in (app, analyst_search.search_app, analyst_population.population_app, analyst_graph.graph_app):

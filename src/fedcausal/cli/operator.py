@@ -164,6 +164,8 @@ def status_command(credential: AdminCredential, as_json: JsonOption = False) -> 
         print_table(
             ["Replica", "URL", "State"], [(m.replica_id, m.url, states[m.replica_id]) for m in status.members]
         )
+        if status.compute_slots:
+            print_table(["Compute machine", "Slots"], sorted(status.compute_slots.items()))
         sites = report.list_sites()
         rows = [
             (

@@ -24,6 +24,7 @@ from fedcausal.coordinator.listener import accept_connections
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.searches.plan_standby import follow_derivations
 from fedcausal.coordinator.web_listener import WebListener
+from fedcausal.coordinator.workers.remote.credential import POOL_DIRECTORY_NAME
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication.certificates import REFRESH_SECONDS, CertificateFiles
 
@@ -114,6 +115,7 @@ async def serve_replica(
                 stop_requested.wait(),
                 node.store.log.wait_until_stopped(),
                 repeat_duty(node.services.keep_spare_worker),
+                repeat_duty(_keep_gateway, node, directory, bind_host),
                 repeat_duty(node.services.follow_searches, node.has_remote_leader),
                 repeat_duty(follow_derivations, node.services, node.has_remote_leader),
             )
@@ -202,6 +204,13 @@ async def run_node(
 def _should_log_record(record: logging.LogRecord) -> bool:
     """uvicorn reports a request that a stop cancels as an exception of the application."""
     return not (record.exc_info and isinstance(record.exc_info[1], asyncio.CancelledError))
+
+
+async def _keep_gateway(node: Node, directory: Path, bind_host: str | None) -> None:
+    host, pool_directory = node.settings.address.host, directory / POOL_DIRECTORY_NAME
+    await node.services.compute_pool.keep_gateway(
+        pool_directory, node.authority_pem, node.certificates.generation, bind_host or host, host
+    )
 
 
 async def _refresh_certificates(certificates: CertificateFiles) -> None:

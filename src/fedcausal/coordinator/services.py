@@ -20,7 +20,8 @@ from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
-from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
+from fedcausal.coordinator.workers.pool import CallHandler
+from fedcausal.coordinator.workers.remote.pool import ComputePool
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
@@ -64,7 +65,7 @@ class Services:
         self.ledgers = Ledgers(store)
         self.answer_index = AnswerIndex(store)
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
-        self.compute_pool = WorkerPool(thread_count, _COMPUTE_NICENESS)
+        self.compute_pool = ComputePool(thread_count, _COMPUTE_NICENESS)
         # The event loop and the readers' parent have a core each.
         self._interactive_readers, self._bulk_readers = ReaderPool(thread_count - 2), ReaderPool()
         self._pools = self.compute_pool, self._interactive_readers, self._bulk_readers

@@ -64,6 +64,7 @@ def describe_cluster(node: Node) -> api.ClusterStatus:
         unsealed_searches=unsealed,
         forced_removals=status.forced_removals,
         worker_faults=node.services.describe_worker_faults(),
+        compute_slots=node.services.compute_pool.remote_slot_counts,
         slow_replicas=status.slow_members,
         removed_replicas=status.removed_members,
         generation=node.certificates.generation,

@@ -2,9 +2,13 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from fedcausal.api.endpoints import SearchStatus
+from fedcausal.coordinator.consent import conceal_roster
 from fedcausal.coordinator.searches.progress import ProgressTracker
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.exclusions import SitesChangedError
@@ -26,26 +30,33 @@ class SearchAttempt:
         # Each with its segment's size.
         self._commits: deque[tuple[asyncio.Task[None], int]] = deque()
         self._new_segments: list[str] = []
+        # The segments that the worker was given. A standby extends its list.
+        self._given_segments: Sequence[str] = ()
+
+    async def build_task(self) -> messages.RunSearch:
+        """A graph does not depend on the withheld sites, but they keep its task on this machine."""
+        task = self._services.build_search_task(self._status)
+        view = await conceal_roster(self._services.store, self._roster_version, task.roster)
+        return replace(task, roster=view)
 
     async def compute_graph(self) -> bytes | None:
         """Return the graph once all its tests are decided, or None if the search must be replayed."""
         self._check_departures()
         self._tracker.update_progress(phase="loading", depth=None, pending_sites=())
-        task = self._services.build_search_task(self._status)
+        task = await self.build_task()
         try:
             if standby := self._services.take_standby(self._status):
+                self._given_segments = standby.test_segments
                 graph = await standby.take_over(self._handle_call)
             else:
+                self._given_segments = task.roster.test_segments
                 graph = await self._services.compute_pool.run_task(task, self._handle_call)
             self._tracker.update_progress(phase="publication", depth=None)
             await self._wait_for_commits()
         finally:
             for commit, _ in self._commits:
                 commit.add_done_callback(_discard_outcome)
-        # Another search may have decided some of the same keys first, and the earliest record wins.
-        expected = (*(standby.test_segments if standby else task.roster.test_segments), *self._new_segments)
-        actual = self._services.get_roster_view(self._roster_version, len(expected)).test_segments
-        return graph if actual == expected else None
+        return graph or None
 
     async def _handle_call(self, call: messages.Call, attachment: bytes) -> list[str]:
         if isinstance(call, messages.CommitTests):
@@ -55,6 +66,11 @@ class SearchAttempt:
             self._new_segments.append(call.digest)
             await self._wait_for_commits(_MAX_UNCOMMITTED_BYTES)
             return []
+        if isinstance(call, messages.ListConcurrentTests):
+            await self._wait_for_commits()
+            known = {*self._given_segments, *self._new_segments}
+            digests = self._services.get_roster_view(self._roster_version).test_segments
+            return [digest for digest in digests if digest not in known]
         if isinstance(call, messages.ShowProgress):
             self._check_departures()
             self._tracker.update_progress(

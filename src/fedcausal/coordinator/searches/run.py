@@ -130,10 +130,10 @@ class SearchRun:
             await self._publish_graph(roster, content, msgspec.json.decode(graph, type=_GraphCounts))
 
     async def _compute_graph(self, roster: Roster, compute_slots: asyncio.Semaphore) -> bytes | None:
-        async with self._services.admit_search(compute_slots, roster, self._status.settings):
-            return await SearchAttempt(
-                self._services, self._writer, self._tracker, self._status
-            ).compute_graph()
+        attempt = SearchAttempt(self._services, self._writer, self._tracker, self._status)
+        local_slot = self._services.admit_search(compute_slots, roster, self._status.settings)
+        async with self._services.compute_pool.reserve_slot(await attempt.build_task(), local_slot):
+            return await attempt.compute_graph()
 
     def _restart_search(self, site_names: Sequence[str]) -> None:
         """Prepare a new roster because of `site_names`. No site can cause that without end."""

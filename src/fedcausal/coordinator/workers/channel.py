@@ -42,6 +42,8 @@ class Channel:
         self._last_posted: Future[None] | None = None
         # The first failure of a posted call in this task. No later call is sent.
         self._posting_error: Exception | None = None
+        # In this task.
+        self.has_committed_tests = False
         self._progress_phase, self._next_progress_time = "", 0.0
         # The replica's files are named by their digests. Its first reply shows where they are.
         self._segment_directory: Path | None = None
@@ -75,6 +77,7 @@ class Channel:
 
     def commit_tests(self, segment: bytes) -> None:
         """Return at once. Another thread hashes and sends the segment while the search goes on."""
+        self.has_committed_tests = True
         self._post_call(lambda: messages.CommitTests(compute_digest(segment)), segment)
 
     def finish_task(self) -> None:
@@ -83,7 +86,7 @@ class Channel:
         try:
             self._raise_posting_error()
         finally:
-            self._posting_error, self._progress_phase = None, ""
+            self._posting_error, self._progress_phase, self.has_committed_tests = None, "", False
 
     def _post_call(self, create_call: Callable[[], Call], attachment: bytes) -> None:
         self._raise_posting_error()

@@ -39,7 +39,7 @@ class ForkedWorker(_Worker):
 
     def __init__(self, pid: int, connection: socket.socket) -> None:
         self._socket, self._process = connection, _ForkedProcess(pid, connection)
-        self._streams, self._has_task = None, False
+        self._stream, self._has_task = None, False
         self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
 
     @property
@@ -52,7 +52,7 @@ class ForkedWorker(_Worker):
 
     def stop(self) -> None:
         self._process.send_signal(signal.SIGKILL)
-        (self._streams[1] if self._streams else self._socket).close()
+        (self._stream or self._socket).close()
 
     async def _describe_exit(self) -> messages.WorkerCrashedError:
         return messages.WorkerCrashedError(f"reader process {self.pid} exited")

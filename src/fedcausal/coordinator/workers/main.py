@@ -26,13 +26,12 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
 
     from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
     from fedcausal.coordinator.workers.messages import (
-        ERROR_TYPES,
         OTHER_RELEASE_DESCRIPTION,
         Failure,
-        InvalidAnswerError,
         Success,
         WorkerCrashedError,
         WorkerStarvedError,
+        encode_failure,
     )
     from fedcausal.coordinator.workers.tasks import TaskRunner
     from fedcausal.coordinator.workers.warm_up import run_warm_up_search
@@ -54,12 +53,8 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
             return channel.send_message(Failure(WorkerStarvedError.__name__, OTHER_RELEASE_DESCRIPTION))
         try:
             result = runner.run_task(task)
-        except InvalidAnswerError as error:
-            channel.send_message(Failure(type(error).__name__, str(error), error.site, error.cohort_id))
         except (FedcausalError, TaskAbortedError) as error:
-            # The nearest base class that the replica knows determines the HTTP status.
-            names = (base.__name__ for base in type(error).__mro__ if base.__name__ in ERROR_TYPES)
-            channel.send_message(Failure(next(names, type(error).__name__), str(error)))
+            channel.send_message(encode_failure(error))
         except (EOFError, ConnectionError):
             raise
         except MemoryError:

@@ -82,6 +82,8 @@ class DeriveRound(Message, frozen=True):
 
 
 class RunSearch(Message, frozen=True):
+    """The result is the graph, or empty if a concurrent task has decided one of its tests differently."""
+
     roster: RosterView
     excluded_sites: tuple[ExcludedSite, ...]
     settings: SearchSettings
@@ -251,6 +253,10 @@ class FollowTests(Message, frozen=True):
     """The reply lists the digests of the roster's next test segments. It is empty once the replica leads."""
 
 
+class ListConcurrentTests(Message, frozen=True):
+    """The reply follows the commit of the task's tests. It lists the segments that other tasks added."""
+
+
 class ShowProgress(Message, frozen=True):
     phase: str
     depth: int
@@ -258,7 +264,7 @@ class ShowProgress(Message, frozen=True):
     edge_count: int
 
 
-Call = LocateSegments | LocateAnswers | CommitTests | FollowTests | ShowProgress
+Call = LocateSegments | LocateAnswers | CommitTests | FollowTests | ListConcurrentTests | ShowProgress
 
 
 class Reply(Message, frozen=True):
@@ -277,6 +283,20 @@ class Failure(Message, frozen=True):
     # For InvalidAnswerError.
     site: str = ""
     cohort_id: str = ""
+
+
+def encode_failure(error: Exception) -> Failure:
+    if isinstance(error, InvalidAnswerError):
+        return Failure(type(error).__name__, str(error), error.site, error.cohort_id)
+    # The nearest base class that the replica knows determines the HTTP status.
+    names = (base.__name__ for base in type(error).__mro__ if base.__name__ in ERROR_TYPES)
+    return Failure(next(names, type(error).__name__), str(error))
+
+
+def decode_failure(failure: Failure) -> FedcausalError:
+    if failure.error_type == InvalidAnswerError.__name__:
+        return InvalidAnswerError(failure.message, failure.site, failure.cohort_id)
+    return ERROR_TYPES.get(failure.error_type, FedcausalError)(failure.message)
 
 
 def encode_frame_head(message: Message, attachment_size: int) -> bytes:

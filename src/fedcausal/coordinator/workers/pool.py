@@ -9,33 +9,17 @@ import subprocess
 import sys
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any
 
 import msgspec
 
 from fedcausal.coordinator.workers import liveness, messages
-from fedcausal.coordinator.workers.messages import (
-    HEADER,
-    Call,
-    Failure,
-    Message,
-    Reply,
-    Success,
-    Task,
-    WorkerCrashedError,
-    WorkerStarvedError,
-)
-from fedcausal.protocol.errors import FedcausalError
+from fedcausal.coordinator.workers.messages import Message, Task, WorkerCrashedError, WorkerStarvedError
+from fedcausal.coordinator.workers.streams import BUFFER_BYTES, CallHandler, FrameStream, drive_task
 
 logger = logging.getLogger(__name__)
 
-# Receives a call and its attachment, and returns the reply's values. An exception aborts the task.
-CallHandler = Callable[[Call, bytes], Awaitable[list[str]]]
-
-_DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Call | Success | Failure)
-_BUFFER_BYTES = 4 << 20
 _MAX_REPORTED_FAULT_COUNT = 3
 _FAULT_REPORT_DURATION = 900.0
 _EXIT_TIMEOUT = 10.0
@@ -63,7 +47,7 @@ def _check_task(task: Task) -> None:
 class _Worker:
     def __init__(self, thread_count: int, niceness: int) -> None:
         self._socket, child_socket = socket.socketpair()
-        child_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        child_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BUFFER_BYTES)
         arguments = [str(child_socket.fileno()), str(thread_count), str(niceness)]
         with child_socket:
             # The worker exits when its standard input closes, so it never outlives the replica.
@@ -73,7 +57,7 @@ class _Worker:
                 pass_fds=[child_socket.fileno()],
                 env=os.environ | _WORKER_ENVIRONMENT,
             )
-        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._stream: FrameStream | None = None
         self.started_at = time.monotonic()
         self._has_task = False
         self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
@@ -84,30 +68,21 @@ class _Worker:
 
     def stop(self) -> None:
         self._process.kill()
-        (self._streams[1] if self._streams else self._socket).close()
+        (self._stream or self._socket).close()
         # Freeing gigabytes takes the kernel a while, so the process is reaped off the event loop.
         asyncio.get_running_loop().run_in_executor(None, self._process.communicate)
 
     async def run_task(self, task: Task, handle_call: CallHandler, max_idle_check_count: int) -> bytes:
         self._has_task, self._max_idle_check_count = True, max_idle_check_count
-        handler_error: Exception | None = None
-        message, attachment = await self._exchange(task)
-        while not isinstance(message, Success | Failure):
-            try:
-                reply = Reply(await handle_call(message, attachment))
-            except Exception as call_error:
-                handler_error, reply = call_error, Reply(is_aborted=True)
-            message, attachment = await self._exchange(reply)
-        error = _build_error(message) if isinstance(message, Failure) else None
+        outcome = await drive_task(task, handle_call, self._exchange)
+        error = outcome.worker_error
         if str(error) == messages.OTHER_RELEASE_DESCRIPTION:
             _check_task(task)
         # What made this task crash, such as a memory limit, would end the worker's next task too.
         if isinstance(error, WorkerCrashedError):
-            raise handler_error or type(error)(f"worker process {self._process.pid} {error}")
+            raise outcome.handler_error or type(error)(f"worker process {self._process.pid} {error}")
         self._has_task = False
-        if failure := handler_error or error:
-            raise failure
-        return attachment
+        return outcome.get_result()
 
     async def _exchange(self, message: Message) -> tuple[Any, bytes]:
         """A worker is watched only here, since it is idle by design while the replica handles its call."""
@@ -131,16 +106,12 @@ class _Worker:
         timeout.reschedule(0)
 
     async def _send_and_receive(self, message: Message) -> tuple[Any, bytes]:
-        if self._streams is None:
-            self._streams = await asyncio.open_unix_connection(sock=self._socket, limit=_BUFFER_BYTES)
-        reader, writer = self._streams
+        if self._stream is None:
+            streams = await asyncio.open_unix_connection(sock=self._socket, limit=BUFFER_BYTES)
+            self._stream = FrameStream(*streams)
         try:
-            writer.write(messages.encode_frame_head(message, 0))
-            message_size, attachment_size = HEADER.unpack(await reader.readexactly(HEADER.size))
-            return _DECODER.decode(await reader.readexactly(message_size)), await reader.readexactly(
-                attachment_size
-            )
-        except (asyncio.IncompleteReadError, ConnectionError) as error:
+            return await self._stream.exchange_frames(message)
+        except (EOFError, ConnectionError) as error:
             raise await self._describe_exit() from error
 
     async def _describe_exit(self) -> WorkerCrashedError:
@@ -153,16 +124,11 @@ class _Worker:
         return WorkerStarvedError(f"{description}; the machine may lack memory")
 
 
-def _build_error(failure: Failure) -> FedcausalError:
-    if failure.error_type == messages.InvalidAnswerError.__name__:
-        return messages.InvalidAnswerError(failure.message, failure.site, failure.cohort_id)
-    return messages.ERROR_TYPES.get(failure.error_type, FedcausalError)(failure.message)
-
-
 class WorkerPool:
-    """Starts workers on demand, and keeps one between tasks with its kernels and caches loaded."""
+    """Starts workers on demand, and keeps `max_idle_count` with their kernels and caches loaded."""
 
-    def __init__(self, thread_count: int, niceness: int) -> None:
+    def __init__(self, thread_count: int, niceness: int, max_idle_count: int = 1) -> None:
+        self._max_idle_count = max_idle_count
         self._thread_count = thread_count
         self._niceness = niceness
         self._idle: list[_Worker] = []
@@ -186,11 +152,14 @@ class WorkerPool:
         if not self._idle and not self._busy:
             self._idle.append(_Worker(self._thread_count, self._niceness))
 
+    def stop_idle_workers(self) -> None:
+        while self._idle:
+            self._idle.pop().stop()
+
     def stop(self) -> None:
-        for worker in (*self._idle, *self._busy):
-            worker.stop()
-        self._idle.clear()
-        self._busy.clear()
+        self.stop_idle_workers()
+        while self._busy:
+            self._busy.pop().stop()
 
     async def run_task(self, task: Task, handle_call: CallHandler) -> bytes:
         """Return the task's result. Cancellation kills the worker."""
@@ -205,8 +174,7 @@ class WorkerPool:
             result = await worker.run_task(task, handle_call, check_count)
         except WorkerCrashedError as error:
             self._starvation_count += isinstance(error, WorkerStarvedError)
-            self._faults.append((time.monotonic(), str(error)[:300]))
-            logger.warning("worker failed", extra={"task": type(task).__name__, "error": str(error)})
+            self._record_fault(task, error)
             raise
         else:
             self._starvation_count = 0
@@ -221,8 +189,12 @@ class WorkerPool:
         if not worker.is_reusable:
             return worker.stop()
         self._idle = sorted([*self._idle, worker], key=lambda item: item.started_at, reverse=True)
-        if len(self._idle) > 1:
+        if len(self._idle) > self._max_idle_count:
             self._idle.pop(0).stop()
+
+    def _record_fault(self, task: Task, error: WorkerCrashedError) -> None:
+        self._faults.append((time.monotonic(), str(error)[:300]))
+        logger.warning("worker failed", extra={"task": type(task).__name__, "error": str(error)})
 
     def _discard_dead_workers(self) -> None:
         for worker in [worker for worker in self._idle if not worker.is_reusable]:

@@ -14,6 +14,7 @@ from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
 from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
+from fedcausal.coordinator.workers.concurrent_tests import agrees_with_log
 from fedcausal.coordinator.workers.following import FollowedTests
 from fedcausal.coordinator.workers.forking import fork_reader
 from fedcausal.coordinator.workers.separation_index import SeparationIndex
@@ -93,7 +94,7 @@ class TaskRunner:
                     derive_plan_round(sources, source, self._thread_count, self._engines)
                 )
             case messages.RunSearch():
-                return encode_graph(self._run_search(task))
+                return self._run_search(task)
             case messages.FindTests(roster, request):
                 inspector = self._get_inspector(roster)
                 found = inspector.find_tests(request.keys, request.thresholds)
@@ -154,7 +155,7 @@ class TaskRunner:
                 return msgspec.json.encode(self._write_bundle(task))
         return b""
 
-    def _run_search(self, task: messages.RunSearch) -> GraphDocument:
+    def _run_search(self, task: messages.RunSearch) -> bytes:
         def report_progress(progress: Progress) -> None:
             call = messages.ShowProgress(
                 progress.phase, progress.depth, progress.test_count, progress.edge_count
@@ -172,7 +173,7 @@ class TaskRunner:
             if task.is_following
             else DecidedTests(segments, self._channel.commit_tests)
         )
-        return run_analysis(
+        graph = run_analysis(
             roster,
             task.excluded_sites,
             task.settings,
@@ -183,6 +184,8 @@ class TaskRunner:
             task.waiting,
             self._engines,
         )
+        is_valid = not self._channel.has_committed_tests or agrees_with_log(decided_tests, self._channel)
+        return encode_graph(graph) if is_valid else b""
 
     def _compute_tests(self, inspector: Inspector, keys: tuple[TestKey, ...]) -> None:
         """The new segments reach the inspector only through a later task, once they are decided."""

@@ -1,0 +1,165 @@
+"""The throughput of different exploratory searches, by the number of compute machines.
+
+    python -m benchmarks.compute_pool prepare STUDY DIRECTORY
+    python -m benchmarks.compute_pool measure DIRECTORY --machines 4 [--kill-after SECONDS]
+
+`prepare` publishes an official graph. Each `measure` starts 3 replicas and a scheduler from a copy of that
+state, so no run reuses another's tests. It prints a digest of all graphs, which must be equal in every run.
+Each machine is a process with its own cores. For separate machines, pass this one's name to `prepare --host`,
+and `--external` to `measure`, and run `fedcausal compute worker DIRECTORY/pool` on each.
+"""
+
+import argparse
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedcausal.api import endpoints as api
+from fedcausal.client import Client
+from fedcausal.coordinator.setup import SETTINGS_FILE_NAME, read_authority, read_replica_settings
+from fedcausal.coordinator.workers.remote.credential import create_pool_credential, read_pool_credential
+from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.graph_document import encode_graph
+from fedcausal.simulation.local_cluster import create_local_cluster
+from fedcausal.simulation.local_study import open_study
+from fedcausal.transport.connection import Connection, read_credential
+
+TIMEOUT = 600
+VARIABLE_SHARE = 0.8
+# Background explanations would take more of one machine than of four, and so inflate the ratio.
+LAUNCHER = (
+    "from fedcausal.coordinator import explanations; explanations._BACKGROUND_DELAY = 1e9\n"
+    "from fedcausal.cli.main import main; main()"
+)
+
+
+def prepare_cluster(arguments):
+    directory, study = arguments.directory, open_study(arguments.study)
+    with (
+        create_local_cluster(study, seed=301, directory=directory) as cluster,
+        cluster,
+        Client(cluster.read_credential(), TIMEOUT) as client,
+    ):
+        client.run_search()
+    shutil.rmtree(directory / "sites")
+    create_pool_credential(read_authority(directory), directory / "pool", arguments.host, arguments.port, 0)
+    pool_settings = read_pool_credential(directory / "pool").settings
+    for index, path in enumerate(sorted(directory.glob("replicas/*")), 1):
+        shutil.copytree(directory / "pool", path / "compute")
+        content = msgspec.json.encode(replace(pool_settings, replica_port=arguments.port + index))
+        (path / "compute" / "pool.json").write_bytes(content)
+        settings = read_replica_settings(path)
+        settings = replace(settings, address=replace(settings.address, host=arguments.host))
+        (path / SETTINGS_FILE_NAME).write_bytes(msgspec.json.encode(settings))
+
+
+def start_process(stack, log, cores, *command):
+    process = subprocess.Popen(
+        ["taskset", "-c", ",".join(map(str, cores)), sys.executable, "-c", LAUNCHER, *map(str, command)],
+        stderr=log,
+        process_group=0,
+    )
+    stack.callback(process.wait)
+    stack.callback(os.killpg, process.pid, signal.SIGKILL)
+    return process
+
+
+def start_processes(stack, directory, arguments):
+    """Return the processes of the machines."""
+    log = stack.enter_context(arguments.log.open("ab"))
+    cores, core_count = sorted(os.sched_getaffinity(0)), arguments.cores
+    local_count = 0 if arguments.external else arguments.machines
+    shared_cores = cores[local_count * core_count :][:8] or cores
+    options = ["--bind-host", "0.0.0.0" if arguments.external else "127.0.0.1"]
+    for path in directory.glob("replicas/*"):
+        start_process(stack, log, shared_cores, "coordinator", "serve", path, *options)
+    start_process(stack, log, shared_cores, "compute", "scheduler", directory / "pool", *options)
+    command = "compute", "worker", directory / "pool", "--cache-directory", directory
+    return [
+        start_process(stack, log, cores[index * core_count :][:core_count] or cores, *command)
+        for index in range(local_count)
+    ]
+
+
+def wait_for_machines(directory, machine_count):
+    credential = read_credential(directory / "credentials" / "admin.json")
+    deadline = time.monotonic() + TIMEOUT
+    for url in credential.urls:
+        connection = Connection(replace(credential, urls=(url,)), TIMEOUT)
+        while len((status := api.GET_CLUSTER.call(connection)).compute_slots) != machine_count:
+            assert time.monotonic() < deadline, status.worker_faults
+            time.sleep(0.2)
+        connection.close()
+
+
+def measure_throughput(arguments):
+    with ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster"
+        shutil.copytree(arguments.directory, directory)
+        machines = start_processes(stack, directory, arguments)
+        wait_for_machines(directory, arguments.machines)
+        credential = read_credential(directory / "credentials" / "analyst.json")
+        client = stack.enter_context(Client(credential, TIMEOUT))
+        names, generator = client.get_graph().document.variables, random.Random(301)
+        subsets = [
+            sorted(generator.sample(names, int(VARIABLE_SHARE * len(names))))
+            for _ in range(arguments.searches)
+        ]
+        # The machines' first workers load their kernels meanwhile.
+        time.sleep(arguments.start_delay)
+        if arguments.kill_after:
+            threading.Timer(arguments.kill_after, os.killpg, (machines[0].pid, signal.SIGKILL)).start()
+        print(json.dumps({"started_at": time.time()}), flush=True)
+        start_time = time.monotonic()
+        search_ids = [client.submit_search(kind="stored_only", variables=item).search_id for item in subsets]
+        for search_id in search_ids:
+            client.wait_for_search(search_id)
+        seconds = time.monotonic() - start_time
+        graphs = [client.get_graph(search_id).document for search_id in search_ids]
+        result = {
+            "machine_count": arguments.machines,
+            "kill_after": arguments.kill_after,
+            "test_count": sum(graph.test_count for graph in graphs),
+            "graphs_digest": compute_digest(b"".join(map(encode_graph, graphs)))[:16],
+            "seconds": round(seconds, 2),
+        }
+        print(json.dumps(result), flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+    prepare = commands.add_parser("prepare")
+    prepare.set_defaults(run=prepare_cluster)
+    prepare.add_argument("study", type=Path)
+    prepare.add_argument("directory", type=Path)
+    prepare.add_argument("--host", default="127.0.0.1")
+    prepare.add_argument("--port", type=int, default=7446, help="The first of four ports.")
+    measure = commands.add_parser("measure")
+    measure.set_defaults(run=measure_throughput)
+    measure.add_argument("directory", type=Path)
+    measure.add_argument("--machines", type=int, default=4)
+    measure.add_argument("--cores", type=int, default=4, help="Of each machine.")
+    measure.add_argument("--searches", type=int, default=20)
+    measure.add_argument("--external", action="store_true")
+    measure.add_argument("--kill-after", type=float, default=0.0)
+    measure.add_argument("--start-delay", type=float, default=2.0)
+    measure.add_argument("--log", type=Path, default=Path(os.devnull))
+    arguments = parser.parse_args()
+    arguments.run(arguments)
+
+
+if __name__ == "__main__":
+    main()
