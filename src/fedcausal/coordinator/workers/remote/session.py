@@ -15,7 +15,6 @@ from typing import NamedTuple
 
 import msgspec
 
-import fedcausal
 from fedcausal.coordinator.workers.messages import Message
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.json_logging import configure_json_logging
@@ -59,7 +58,7 @@ class PoolStatus(msgspec.Struct, frozen=True):
 @cache
 def identify_release() -> str:
     """Return the version and a digest of the source, since two builds of one version can differ."""
-    root, digest = Path(fedcausal.__file__).parent, hashlib.sha256()
+    root, digest = Path(__file__).parents[3], hashlib.sha256()
     for path in sorted(root.rglob("*")):
         if path.is_file() and "__pycache__" not in path.parts:
             digest.update(f"{path.relative_to(root).as_posix()}\0".encode())
