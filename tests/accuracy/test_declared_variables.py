@@ -289,3 +289,24 @@ def test_flag_does_not_replace_an_input_whose_effect_starts_near_its_threshold(s
     case = Case(generate_columns, "", derivations=(Derivation("flag", ("value",)),))
 
     assert get_status(search_case(case, (60_000,) * 3, seed).graph, "flag", "y") != "adjacent"
+
+
+def test_cause_of_a_main_input_is_not_adjacent_to_the_derived_variable():
+    def generate_columns(rng, row_count, site_index):
+        age, height, error = rng.normal(size=(3, row_count))
+        education = add_noise(rng, 0.3 * age)
+        weight = 78 * np.exp(0.09 * height + 0.03 * age - 0.02 * education + 0.17 * error)
+        height = 1.7 + 0.08 * height
+        return {
+            "age": age,
+            "education": education,
+            "height": height,
+            "weight": weight,
+            "bmi": weight / height**2,
+        }
+
+    case = Case(generate_columns, "", derivations=(Derivation("bmi", ("height", "weight")),))
+    for seed in range(1, 7):
+        graph = search_case(case, (20_000,) * 3, seed).graph
+        assert get_status(graph, "bmi", "education") != "adjacent"
+        assert get_status(graph, "education", "weight") != "separated"

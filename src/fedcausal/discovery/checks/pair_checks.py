@@ -184,6 +184,23 @@ def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     )
 
 
+def check_derived_effects(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A later neighbour of a derived variable may instead be a cause of its main input."""
+    summary, positions = evidence.summary, evidence.orders.positions
+    for derived, main_input in summary.main_inputs.items():
+        for y, parents in evidence.parents.items():
+            if (
+                derived in parents
+                and not summary.is_binary(derived)
+                and y not in summary.inputs
+                and not evidence.knowledge.must_precede[main_input, y]
+                and not evidence.is_input_excluded(derived, main_input, y)
+                and evidence.orders.is_parent[positions[:, y] < positions[:, main_input], main_input, y].any()
+            ):
+                for x in (derived, main_input):
+                    yield Finding((x, y), UnresolvedReason.DERIVED_PATH, (evidence.tests[x, y].key,), derived)
+
+
 def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A selector's effect depends on the value that its subgroup's variables count as outside the
     subgroup.
@@ -215,6 +232,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_common_factors,
     check_block_rivals,
     check_derived_variables,
+    check_derived_effects,
     check_selectors,
     check_product_factors,
     check_screened_products,
