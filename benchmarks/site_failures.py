@@ -19,6 +19,7 @@ import runpy
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
@@ -36,6 +37,7 @@ from fedcausal.protocol.files import write_atomically
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.transport.connection import Connection, read_credential
 
+MODULE_NAME = "benchmarks.site_failures"
 SEARCH_ID = "site-failures"
 SEED = 1
 POLL_INTERVAL = 0.1
@@ -114,6 +116,34 @@ def run_node(impairments_path, name, endpoints, module, *arguments):
     runpy.run_module(module, run_name="__main__", alter_sys=True)
 
 
+def run_sites(dictionary_path, *paths):
+    """Serve several sites as threads, since 200 processes take 26 GB."""
+    from fedcausal.site import launch
+    from fedcausal.site.service.startup import serve_site
+
+    sites, stop_event = list(zip(map(Path, paths[::2]), paths[1::2], strict=True)), threading.Event()
+    launch.serve_until_signal = lambda *arguments: None
+    for directory, data_path in sites:
+        sys.argv = ["launch", str(directory), data_path, "--dictionary", dictionary_path]
+        launch.main()
+        threading.Thread(target=serve_site, args=(directory, stop_event), daemon=True).start()
+    stop_event.wait()
+
+
+def group_sites(cluster, study, process_count):
+    from fedcausal.simulation.node import Node
+
+    nodes, cluster.sites = list(cluster.sites.values()), {}
+    for index, first in enumerate(nodes[:process_count]):
+        paths = [
+            path
+            for node in nodes[index::process_count]
+            for path in (node.directory, study.site_paths[node.name])
+        ]
+        arguments = [MODULE_NAME, "sites", study.dictionary_path, *paths]
+        cluster.sites[first.name] = Node(first.name, first.directory, arguments, first.log_path)
+
+
 def create_cluster(options, study, stack):
     """Replicas on distinct hosts follow the leader's work, as on separate machines."""
     from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
@@ -122,25 +152,28 @@ def create_cluster(options, study, stack):
     ports = iter(range(options.first_port, 65536))
     addresses = [ReplicaAddress(f"127.0.0.{11 + index}", next(ports), next(ports)) for index in range(3)]
     os.environ["no_proxy"] = ",".join(address.host for address in addresses)
-    os.environ["PYTHONPATH"] = str(Path(__file__).parent.parent)
+    paths = str(Path(__file__).parent.parent), os.environ.get("PYTHONPATH")
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
     directory = options.cluster_directory or Path(stack.enter_context(tempfile.TemporaryDirectory()))
     layout = init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
     cluster = LocalCluster(directory.resolve(), study, SEED, options.threads)
+    if options.site_processes:
+        group_sites(cluster, study, options.site_processes)
     endpoints = [
         (address.host, port, replica_id)
         for replica_id, address in zip(layout.replica_urls, addresses, strict=True)
         for port in (address.api_port, address.peer_port)
     ]
     for node in cluster.nodes if options.round_trip_ms else ():
-        wrapper = [__spec__.name, "node", str(cluster.directory / "links"), node.name, json.dumps(endpoints)]
+        wrapper = [MODULE_NAME, "node", str(cluster.directory / "links"), node.name, json.dumps(endpoints)]
         index = node._command.index("fedcausal.simulation.node_main") + 1
         node._command[index:index] = wrapper
     return cluster, layout.replica_urls
 
 
-def choose_victims(connection, excluded_name):
+def choose_victims(tables, excluded_name):
     """Return the largest three sites that the quorum can spare, which owe their answers for longest."""
-    counts = {site.name: site.noisy_record_count or 0 for site in api.LIST_SITES.call(connection)}
+    counts = {name: table.row_count for name, table in tables.items()}
     names = [name for name, count in counts.items() if count <= MAX_VICTIM_SHARE * sum(counts.values())]
     return sorted(set(names) - {excluded_name}, key=lambda name: (counts[name], name))[-3:]
 
@@ -171,6 +204,7 @@ def run_locally(options):
     from fedcausal.simulation.roster_reference import run_roster_reference
 
     study = open_study(options.study)
+    tables = open_tables(study)
     with ExitStack() as stack:
         cluster, urls = create_cluster(options, study, stack)
         # A connection has the delays of both ends, in both directions.
@@ -195,7 +229,7 @@ def run_locally(options):
         leader = cluster.replicas[api.GET_CLUSTER.call(connection).leader_id]
         follower_urls = tuple(url for name, url in urls.items() if name != leader.name)
         if not options.no_faults:
-            first, second, third = choose_victims(connection, options.slow_site)
+            first, second, third = choose_victims(tables, options.slow_site)
             faults = [
                 (first, 0, "SIGKILL", cluster.sites[first].kill),
                 (second, 1, "SIGSTOP", cluster.sites[second].pause),
@@ -215,7 +249,7 @@ def run_locally(options):
         graph = api.GET_GRAPH.call(connection, search_id=SEARCH_ID).graph
         roster = api.GET_ROSTER.call(connection, roster_version=graph.roster_version)
     print(json.dumps(result), flush=True)
-    exports = {name: [table] for name, table in open_tables(study).items()}
+    exports = {name: [table] for name, table in tables.items()}
     if not options.no_reference:
         assert run_roster_reference(roster, graph, exports, SEED).graph == graph, (
             "the graph is not the reference"
@@ -224,8 +258,8 @@ def run_locally(options):
 
 
 def main():
-    if sys.argv[1:2] == ["node"]:
-        return run_node(*sys.argv[2:])
+    if sys.argv[1:2] in (["node"], ["sites"]):
+        return {"node": run_node, "sites": run_sites}[sys.argv[1]](*sys.argv[2:])
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -233,6 +267,7 @@ def main():
     local, search, inject = map(commands.add_parser, ("local", "search", "inject"))
     local.add_argument("study", type=Path)
     local.add_argument("--no-faults", action="store_true")
+    local.add_argument("--site-processes", type=int, help="with --no-faults: the sites share this many")
     local.add_argument("--no-reference", action="store_true")
     local.add_argument("--slow-site", help="this site has a link of 1 Mbit/s")
     local.add_argument("--leader-round", type=int, default=1, help="the leader fails after this round")

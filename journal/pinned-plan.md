@@ -48,7 +48,7 @@ failures of its previous pass, and counts a site as pending for one more pass wh
 
 ## Not solved
 
-**A column that is constant at every available site still pauses a search** if a site that offers it is down before its first answer. The coordinator cannot tell
+**A column that is constant at every available site still pauses a search that [requires it](site-failures.md),** if a site that offers it is down before its first answer. The coordinator cannot tell
 that from the loss of the only site that measures the variable, which must pause. Only a released marginal separates the two cases. Sending it with the offer, or requesting
 it as soon as an offer arrives, would release every export before any search. A steward could then no longer correct a wrong export, or change its price, for 5% of that price.
 
