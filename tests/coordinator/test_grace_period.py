@@ -3,13 +3,14 @@
 import asyncio
 import time
 from threading import Event
+from types import SimpleNamespace
 
 import pytest
 
 from fedcausal.api.site_messages import WORK_PATH, WorkPoll
 from fedcausal.coordinator.duties import DUTY_INTERVAL
 from fedcausal.coordinator.searches.planning import Planner
-from fedcausal.coordinator.sites import dispatch
+from fedcausal.coordinator.sites import dispatch, running_clock
 from fedcausal.protocol.settings import Quorum
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, compute_reference, create_table
@@ -171,3 +172,12 @@ def test_silence_continues_at_a_new_leader():
 def test_site_that_restarted_during_an_election_gets_time_to_connect():
     queue = dispatch.SiteQueue(now=1000, silent_since=0)
     assert not queue.is_lost(1004) and queue.is_lost(1005)
+
+
+def test_overloaded_event_loop_is_no_silence_of_a_site(monkeypatch):
+    monkeypatch.setattr(running_clock, "time", fake_time := SimpleNamespace(monotonic=lambda: 0))
+    clock = running_clock.RunningClock()
+    # Handlers read the clock throughout one long iteration.
+    for now in range(10):
+        fake_time.monotonic = lambda now=now: now
+        assert clock.get_time() <= running_clock.MAX_STEP

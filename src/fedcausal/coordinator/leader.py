@@ -61,6 +61,7 @@ class Leader:
             maintenance.record_presence,
             maintenance.submit_due_searches,
             maintenance.compact_state,
+            self.site_service.clock.tick_continuously,
             self.site_service.discard_idle_uploads,
             self._supervise_searches,
             CatchUp(services, self.site_service, self._planner).request_missed_answers,

@@ -25,6 +25,9 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.roster import ExcludedSite
 
+_MIN_CHECK_INTERVAL = 0.02
+_MAX_CHECK_INTERVAL = 0.5
+
 # A cohort id, and the ids of queries that are requested together.
 DemandKey = tuple[str, tuple[str, ...]]
 
@@ -38,11 +41,6 @@ class Readiness(Enum):
 class _Demand:
     batches: list[Batch]
     requested_at: float
-
-
-async def wait_for_next_check(check_started_at: float) -> None:
-    """Sleep long enough that checking thousands of cohorts takes a tenth of the event loop's time."""
-    await asyncio.sleep(min(max(0.02, 10 * (time.monotonic() - check_started_at)), 0.5))
 
 
 def describe_disconnected_site(name: str) -> ExcludedSite:
@@ -84,7 +82,24 @@ class AnswerCollector:
             outcomes = [self.assess_site(site, site_demands) for site, site_demands in demands.items()]
             if Readiness.PENDING not in outcomes:
                 return [outcome for outcome in outcomes if isinstance(outcome, ExcludedSite)]
-            await wait_for_next_check(check_started_at)
+            pending_names = [
+                site for site, item in zip(demands, outcomes, strict=True) if item is Readiness.PENDING
+            ]
+            await self.wait_for_next_check(check_started_at, pending_names)
+
+    async def wait_for_next_check(self, check_started_at: float, pending_names: Sequence[str]) -> None:
+        """Leave the checks a tenth of the event loop's time, but return once `pending_names` have answered."""
+        now = time.monotonic()
+        deadline = now + min(10 * (now - check_started_at), _MAX_CHECK_INTERVAL)
+        await asyncio.sleep(_MIN_CHECK_INTERVAL)
+        while time.monotonic() < deadline and not (
+            pending_names and all(map(self._has_answered, pending_names))
+        ):
+            await asyncio.sleep(_MIN_CHECK_INTERVAL)
+
+    def _has_answered(self, site: str) -> bool:
+        demands = self._demands[site].values()
+        return bool(demands) and not any(batch.unanswered for item in demands for batch in item.batches)
 
     async def request_answers(self, site: str, cohort_id: str, queries: EncodedQueries) -> DemandKey:
         """A repeated request keeps its timeout."""

@@ -9,7 +9,7 @@ from dataclasses import replace
 from msgspec import UNSET
 
 from fedcausal.api.endpoints import SearchStatus
-from fedcausal.coordinator.searches.collection import AnswerCollector, wait_for_next_check
+from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.searches.enrolment import Assessment, Enrolment
 from fedcausal.coordinator.searches.grace_period import GracePeriod, SiteReturnedError
 from fedcausal.coordinator.searches.planning import Planner
@@ -103,7 +103,7 @@ class Preparation:
                     with suppress(SiteReturnedError):
                         await grace_period.run_unless_returned(derivation)
                     continue
-            await wait_for_next_check(check_started_at)
+            await self._collector.wait_for_next_check(check_started_at, assessment.pending)
 
     async def _assess_sites(self) -> Assessment:
         """The dictionary of the official graph serves unless the newest one has the official quorum."""

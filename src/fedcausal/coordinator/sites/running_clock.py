@@ -1,17 +1,22 @@
-"""The clock of the sites' timeouts. While a leader is suspended, no site can reach it."""
+"""The clock of the sites' timeouts. While a leader is suspended or overloaded, no site can reach it."""
 
+import asyncio
 import time
 
-# Seconds. The leader's duties read the clock every second.
-MAX_STEP = 2.0
+_TICK_INTERVAL = 0.05
+# Seconds. A request takes several iterations of the event loop, so a longer iteration counts as this.
+MAX_STEP = 0.25
 
 
 class RunningClock:
     def __init__(self) -> None:
-        self._time = self._read_at = time.monotonic()
+        self._time = self._ticked_at = time.monotonic()
 
     def get_time(self) -> float:
-        """Return monotonic seconds, of which at most MAX_STEP pass between two calls."""
-        now = time.monotonic()
-        self._time, self._read_at = self._time + min(now - self._read_at, MAX_STEP), now
-        return self._time
+        """Return monotonic seconds, of which at most MAX_STEP pass between two ticks."""
+        return self._time + min(time.monotonic() - self._ticked_at, MAX_STEP)
+
+    async def tick_continuously(self) -> None:
+        while True:
+            self._time, self._ticked_at = self.get_time(), time.monotonic()
+            await asyncio.sleep(_TICK_INTERVAL)

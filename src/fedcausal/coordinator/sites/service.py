@@ -214,7 +214,7 @@ class SiteService:
             return WorkUpdate(needs_offer=True)
         now = self.clock.get_time()
         may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
-        deadline = now + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
+        deadline = time.monotonic() + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
         self.queues[site].record_poll(poll, now)
         while True:
             # The queues empty when the term ends. Reporting that would make sites drop work that is due.
@@ -228,9 +228,9 @@ class SiteService:
                 search.is_active for search in self._inherited_searches
             ):
                 update = WorkUpdate(update.batches)
-            if update.batches or update.dropped_batch_ids or now >= deadline:
+            if update.batches or update.dropped_batch_ids or time.monotonic() >= deadline:
                 return replace(update, needs_offer=await self._needs_offer(site))
-            await self._new_work[site].wait(deadline - now)
+            await self._new_work[site].wait(deadline - time.monotonic())
 
     def _is_behind_history(self, site: str, poll: WorkPoll) -> bool:
         """Such a process has yet to see a command, and may be an outdated copy of the site."""

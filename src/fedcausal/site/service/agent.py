@@ -39,9 +39,9 @@ from fedcausal.site.service.held_batches import HeldBatches
 from fedcausal.site.service.offer_publisher import OfferPublisher
 
 _RETRY_DELAY = 0.2
-# Heartbeats start this many seconds after the last poll, and are this far apart.
-_HEARTBEAT_DELAY = 1.5 * POLL_DURATION
-_HEARTBEAT_INTERVAL = 0.5
+# A heartbeat follows the last poll or heartbeat by this many seconds.
+_HEARTBEAT_INTERVAL = 2.5
+_HEARTBEAT_CHECK_INTERVAL = 0.25
 _REJECTION_DELAY = 2.0
 _RETRIED_ERRORS = (UnavailableError, AuthorizationError, NotFoundError)
 # Without a batch, the computing thread looks for a new cohort to prepare at this interval, in seconds.
@@ -156,8 +156,9 @@ class SiteAgent:
 
     def _send_heartbeats(self) -> None:
         """Stay connected while the polling thread seals additions, or downloads a batch over a slow link."""
-        while not self._stop_event.wait(_HEARTBEAT_INTERVAL):
-            if time.monotonic() - self._polled_at > _HEARTBEAT_DELAY:
+        while not self._stop_event.wait(_HEARTBEAT_CHECK_INTERVAL):
+            if time.monotonic() - self._polled_at > _HEARTBEAT_INTERVAL:
+                self._polled_at = time.monotonic()
                 self._link.send_heartbeat()
 
     def _poll_once(self) -> None:

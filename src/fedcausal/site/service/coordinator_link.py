@@ -1,6 +1,7 @@
 """The requests that a site sends. Every request body but a heartbeat passes through `_send_message`."""
 
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -17,9 +18,12 @@ from fedcausal.site.service.uploader import MAX_WHOLE_BODY_BYTES, Uploader
 from fedcausal.transport.connection import Credential, read_credential
 from fedcausal.transport.witness import open_witness
 
-# Without a report of a new leader, a request moves to another replica after this long.
-# It leaves room for a poll, which the leader holds for POLL_DURATION.
-_RESPONSE_TIMEOUT = 2.0
+# Without a report of a new leader, a request moves to another replica after at least this long. Polls find
+# a broken route. Other requests wait longer, since a retry costs a busy leader another TLS handshake.
+_POLL_TIMEOUT = 2.0 + messages.POLL_DURATION
+_RESPONSE_TIMEOUT = 8.0
+# A request gets this multiple of the previous one's duration.
+_TIMEOUT_FACTOR = 3
 _MAX_RESPONSE_TIMEOUT = 16.0
 # The slowest link on which a body that is sent whole arrives at the first attempt.
 _MIN_BYTES_PER_SECOND = 8000
@@ -196,7 +200,8 @@ class CoordinatorLink:
                 response = uploader.send_body(self._connection, content, check_consent)
             return response.status_code, response.content
         check_consent()
-        base_timeout = self._response_timeouts.get(path, _RESPONSE_TIMEOUT)
+        min_timeout = _POLL_TIMEOUT if path == messages.WORK_PATH else _RESPONSE_TIMEOUT
+        base_timeout, started_at = max(self._response_timeouts.get(path, 0), min_timeout), time.monotonic()
         # The request may wait behind the chunks of an upload.
         queue_delay = 2 * max(uploader.chunk_duration for uploader, _ in self._uploaders.values())
         try:
@@ -214,5 +219,6 @@ class CoordinatorLink:
             # A leader that is merely slow must eventually get enough time.
             self._response_timeouts[path] = min(2 * base_timeout, _MAX_RESPONSE_TIMEOUT)
             raise
-        self._response_timeouts.pop(path, None)
+        duration = time.monotonic() - started_at
+        self._response_timeouts[path] = min(_TIMEOUT_FACTOR * duration, _MAX_RESPONSE_TIMEOUT)
         return response.status_code, response.content

@@ -18,7 +18,7 @@ _WATCH_RETRY_DELAY = 1.0
 _MIN_WATCH_INTERVAL = 0.01
 # Abandoned attempts included. Each has a thread, a socket and a part of a response.
 _MAX_ATTEMPT_COUNT = 16
-_HEARTBEAT_TIMEOUT = 3.0
+_HEARTBEAT_TIMEOUT = 10.0
 # RuntimeError is raised once the connection is closed.
 _ATTEMPT_ERRORS = (
     httpx.TransportError,
@@ -65,7 +65,7 @@ class LeaderConnection(Connection):
         """A failure changes no route, because a download may fill the link. Polls find a new leader."""
         request = Request("POST", messages.WORK_PATH, _HEARTBEAT_TIMEOUT, content, messages.CONTENT_TYPE)
         with suppress(*_ATTEMPT_ERRORS):
-            super()._send_attempt(self._route, request)
+            self._send_attempt(self._route, request)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """A blocking socket call cannot be interrupted, so an abandoned attempt ends in its own thread."""
