@@ -6,12 +6,17 @@ from threading import Event
 from types import SimpleNamespace
 
 import pytest
+from msgspec import UNSET
 
+from fedcausal.api.endpoints import Schedule
 from fedcausal.api.site_messages import WORK_PATH, WorkPoll
 from fedcausal.coordinator.duties import DUTY_INTERVAL
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.sites import dispatch, running_clock
-from fedcausal.protocol.settings import Quorum
+from fedcausal.coordinator.state.commands.administration import UpgradeFormat
+from fedcausal.coordinator.state.records import ScheduleState, State
+from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.settings import Quorum, SearchSettings
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, compute_reference, create_table
 from tests.coordinator.test_roster_life_cycle import (
@@ -160,6 +165,20 @@ def test_heartbeat_keeps_a_site_connected(cluster, create_site, disconnect_site)
     assert service.queues[site.name].is_disconnected(service.clock.get_time())
     site.send_message("POST", WORK_PATH, WorkPoll((), 0, is_heartbeat=True))
     assert service.queues[site.name].is_connected(service.clock.get_time())
+
+
+def test_upgrade_removes_only_the_earlier_default_timeout_of_schedules():
+    state = State("", identities={}, sites={}, replica_urls={}, format_version=8)
+    for timeout in (300.0, 900.0):
+        schedule = Schedule("02:00", SearchSettings(site_timeout=timeout))
+        state.schedules[str(timeout)] = ScheduleState(schedule, 0.0)
+    UpgradeFormat(9).apply(state)
+    assert [entry.schedule.settings.site_timeout for entry in state.schedules.values()] == [UNSET, 900.0]
+
+
+def test_unknown_required_variable_is_refused(cluster):
+    with pytest.raises(InputError, match="required_variables names 'unknown'"):
+        cluster.submit_search(quorum=Quorum(required_variables=("unknown",)))
 
 
 def test_silence_continues_at_a_new_leader():

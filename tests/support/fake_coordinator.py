@@ -48,6 +48,7 @@ class FakeCoordinator:
         self.released_bodies = defaultdict(set)
         self.violations = []
         self.progress_counts = set()
+        self.heartbeat_count = 0
         # Called with "before" or "after", the method and the path.
         self.hook = lambda stage, method, path: None
         # Returned by the next poll in place of a valid update.
@@ -194,6 +195,9 @@ class FakeCoordinator:
         return 204 if signed_entry in self.entries else 409, b""
 
     def _poll_work(self, poll):
+        if poll.is_heartbeat:
+            self.heartbeat_count += 1
+            return encode_message(messages.WorkUpdate())
         self.progress_counts.add(poll.progress_count)
         held_ids = set(poll.held_batch_ids)
         self.condition.wait_for(lambda: held_ids != set(self.batches), 0.03)

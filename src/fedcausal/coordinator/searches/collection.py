@@ -88,7 +88,7 @@ class AnswerCollector:
             await self.wait_for_next_check(check_started_at, pending_names)
 
     async def wait_for_next_check(self, check_started_at: float, pending_names: Sequence[str]) -> None:
-        """Leave the checks a tenth of the event loop's time, but return once `pending_names` have answered."""
+        """Give checks a tenth of the event loop's time, but return once `pending_names` have answered."""
         now = time.monotonic()
         deadline = now + min(10 * (now - check_started_at), _MAX_CHECK_INTERVAL)
         await asyncio.sleep(_MIN_CHECK_INTERVAL)
