@@ -4,7 +4,6 @@ import itertools
 import math
 import threading
 import time
-import zlib
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
@@ -140,7 +139,7 @@ class Workload:
 
     def submit_search(self, analyst: Analyst, search_id: str, settings: Json) -> None:
         # A third of the searches have the default rule for failed sites, which the earlier release lacks.
-        if self._plan.earlier_python or zlib.crc32(f"{self._plan.seed} {search_id}".encode()) % 3:
+        if self._plan.earlier_python or len(self._search_ids) % 3 != 2:
             settings = {"site_timeout": self._site_timeout} | settings
         is_official = settings.get("kind", "official") == "official"
         # The earlier release refuses this field. Without it, a search with new settings is exploratory.

@@ -74,6 +74,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [pair-gate](pair-gate.md) | The count gate for pairs of variables |
 | [performance-of-first-release](performance-of-first-release.md) | Performance of the first release |
 | [pinned-plan](pinned-plan.md) | The pinned plan in the coordinator |
+| [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [planned-search](planned-search.md) | A search under a committed plan |
 | [pooled-speed](pooled-speed.md) | The pooled search on one core |
 | [port-443](port-443.md) | Port 443 behind a stock proxy |
