@@ -69,7 +69,8 @@ class Node:
         # A sign-in needs no credential, and makes the leader send requests to the provider.
         self.sign_in_slots = asyncio.Semaphore(_MAX_SIGN_IN_COUNT)
         self.write_pacer = WritePacer()
-        self.read_admission = ReadAdmission()
+        # By an endpoint's role. Clients probe a replica while their reads wait, so each has its own queue.
+        self.read_admissions = {"viewer": ReadAdmission(), "monitor": ReadAdmission()}
         # Requests in progress with a large body, by site.
         self.upload_counts: Counter[str] = Counter()
         volume = self.log_config.data_directory if self.log_config.data_directory.exists() else directory

@@ -298,9 +298,9 @@ async def _schedule_handler(operation: Operation, context: Context, request: Req
             return await _call_handler(operation, context, request)
     if operation.priority is Priority.INTERACTIVE:
         context.node.write_pacer.record_read()
-    if operation.endpoint.role == "viewer":
+    if admission := context.node.read_admissions.get(operation.endpoint.role or ""):
         # Reads that have waited for one quorum round would otherwise all run in one iteration.
-        await context.node.read_admission.admit_read()
+        await admission.admit_read()
     return await _call_handler(operation, context, request)
 
 
