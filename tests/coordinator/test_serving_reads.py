@@ -100,7 +100,7 @@ def test_result_and_refusal_are_computed_once(graph, client, services, monkeypat
 def test_overloaded_readers_refuse_at_once_and_serve_cached_reads(
     cluster, graph, client, services, monkeypatch
 ):
-    monkeypatch.setattr(readers, "MIN_REFUSED_QUEUE_LENGTH", 1)
+    monkeypatch.setattr(readers, "MAX_SLOW_QUEUE_LENGTH", 1)
     monkeypatch.setattr(readers, "MAX_QUEUE_DELAY", 0.0)
     pool, expected = services._interactive_readers, client.list_edges()
 

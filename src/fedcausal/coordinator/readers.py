@@ -19,8 +19,9 @@ from fedcausal.runtime.memory import read_memory_limit, read_private_bytes
 
 logger = logging.getLogger(__name__)
 
-# A read is refused while this many wait, and the oldest has waited for `MAX_QUEUE_DELAY` seconds.
-MIN_REFUSED_QUEUE_LENGTH = 64
+_MAX_QUEUE_LENGTH = 256
+# The limit while the oldest read has waited for `MAX_QUEUE_DELAY` seconds.
+MAX_SLOW_QUEUE_LENGTH = 64
 MAX_QUEUE_DELAY = 1.0
 # Seconds after which an unused child exits.
 _IDLE_TIMEOUT = 120.0
@@ -87,12 +88,10 @@ class ReaderPool:
 
     async def run_task(self, task: messages.Task, handle_call: CallHandler) -> bytes:
         """Raise OverloadedError if too many reads wait. The loss of a child costs only time."""
-        waiters = self._waiters
-        if (
-            len(waiters) >= MIN_REFUSED_QUEUE_LENGTH
-            and time.monotonic() - waiters[0].queued_at >= MAX_QUEUE_DELAY
-        ):
-            raise OverloadedError(f"{len(waiters)} reads wait for this replica's reader processes")
+        count = len(self._waiters)
+        is_slow = count and time.monotonic() - self._waiters[0].queued_at >= MAX_QUEUE_DELAY
+        if count >= (MAX_SLOW_QUEUE_LENGTH if is_slow else _MAX_QUEUE_LENGTH):
+            raise OverloadedError(f"{count} reads wait for this replica's reader processes")
         digests = _list_read_digests(task)
         digest = next(iter(digests), "")
         if (reader := self._take_idle_reader(digest)) is None:
