@@ -72,7 +72,7 @@ def solve_filtered(
     size, middle = len(indices), align_length(len(indices))
     width = middle + align_length(len(targets))
     matrices, scales, rows = allocate_rows(2 * size + 1, width), np.empty(size), np.empty(size, np.int64)
-    scaled, system, multiples = borrow_arrays((matrices[:size], matrices[size : 2 * size], matrices[-1]))
+    scaled, system, multiples = matrices[:size], matrices[size : 2 * size], matrices[-1]
     for row in range(size):
         scales[row], rows[row] = 1 / (damping * factors[indices[row]]), row
     for row in range(size):
