@@ -39,6 +39,60 @@ After that change, 34 graphs (22 studies, 12 of them also after a refresh) had 1
 Withdrawing every edge below a notable effect would remove 6 of the last 9 false edges, and 1,200 true ones. A z-score of 7 instead of 5 would remove 3, and 550 true ones. Neither was kept.
 Five dense graphs of degree 20 had no false edge among 4,858.
 
+## Further studies, and `registry`
+
+Development seeds 15 to 26 and clinical seeds 9 to 14 then had 3 false in 6,549 `adjacent` edges, and 4 wrong in 6,580 marks. Two more dense graphs had 2 false edges, and `registry` with 300 variables 3 of 915.
+Under 1% of the true `adjacent` edges were missing from many sampled graphs, but five of those eight false ones were.
+
+| Change | Result | Kept |
+|---|---|---|
+| An edge of under 70% of the sampled graphs needs 8 standard errors (`check_sampled_graphs`) | It removed 4 of the 8 false edges, and 10 of 9,500 true ones | Yes |
+| Any edge of under 10% of them needs a dependent moment test | It lost a long season's edges, and one between two rare effects of shared causes | No |
+| A parent of most sampled graphs joins the challenges if the pair's set lacks it | The last false edge of `registry`, and the one of six overlapping studies | Yes |
+
+**Marks beside unresolved edges.** With 15% latent variables and overlapping sites, 18 of 1,270 marks were wrong. Most came from a non-collider with an unresolved edge that was really a path.
+A cell has the marks of a study, and the wrong ones in all studies.
+
+| A triple with an unresolved edge | Development, 12 studies | Overlapping, 6 | `registry`, 100 variables, 4 |
+|---|---|---|---|
+| Counts like any other | 369, 4 | 212, 18 | 610, 6 |
+| Is not classified | 322, 3 | 155, 0 | 278, 0 |
+| Needs four times the strength | 362, 4 | 205, 10 | 546, 4 |
+| Can only be a collider | 347, 3 | 196, 4 | 451, 0 |
+| Is a non-collider only above a z-score of 15 | 349, 3 | 205, 5 | 490, 2 |
+
+The last but one loses a mark that exact tests give. The threshold is 30, since at 15 an unrelated variable changed a mark in one test. The share of the clear edges with an arrowhead fell by half a point.
+
+## Each check alone
+
+A cell counts the pairs for which the check has the only finding, as pairs without an edge / true edges. The first column has the 18 clinical studies, and the second the four of `registry`.
+
+| Check | Without it the pair would be | Clinical | `registry` | Kept |
+|---|---|---|---|---|
+| `check_precision` | `separated` | 56 / 45 | 367 / 61 | Yes |
+| `check_substitutes` | `separated` | 27 / 4 | 85 / 14 | Yes |
+| `check_common_factors` | `separated` | 0 / 0 | 11 / 2 | Yes |
+| `check_block_rivals` | `separated` | 53 / 1 | 4 / 0 | Yes, for the [hard cases](hard-cases.md) of derived variables |
+| `check_derived_variables` | `separated`; `adjacent` | 20 / 4; 1 / 10 | 8 / 0; 0 / 0 | Yes |
+| `check_derived_effects` | `separated`; `adjacent` | 24 / 0; 0 / 16 | None | **No** |
+| `check_selectors` | `separated`; `adjacent` | 45 / 70; 3 / 40 | 2 / 0; 0 / 0 | Yes |
+| `check_unobserved_variables` | `adjacent` | 0 / 9 | 0 / 249 | Yes: 35 / 110 with overlapping sites |
+| `check_remote_sets` | `adjacent` | 0 / 1 | None | Yes, for exact tests |
+| `check_support` | `adjacent` | 0 / 31 | 0 / 4 | Yes, since it keeps the promise of a support of 0.8 |
+
+Bounding an unobserved path by 1.2 instead of 2 times its correlation confirmed 6% more edges with exact tests and overlap, and no false one. It was not kept: the graph then decides an edge of a chain from the sizes of two correlations alone.
+
+## Why F1 stays low with overlap and on `registry`
+
+F1 counts an `unresolved` pair as an edge. A study with 15% latent variables and overlapping sites has about 95 such pairs without an edge, and an F1 of 0.93 allows about 20.
+
+- For about 45, no site holds the pair with any set of its ancestors that separates it. Only a test that joins correlations from different sites could decide them, and that assumes equal slopes at all sites.
+- For about 17, a challenge separates the pair, but a hidden confounder and a cancellation explain that equally. Accepting every subset of the parents that halves the effect would separate 80 such pairs and 5 true edges in six studies, but also 65 clear edges in the 18 clinical studies.
+- Searching two steps from the ends for a set that one site holds raised F1 from 0.757 to 0.765, and was kept. Doing so for pairs that the sampled graphs join gave 0.785, and six more missed edges.
+
+On `registry` with 300 variables, half of the 1,050 false `unresolved` pairs have an inconclusive test, nearly all by moments, because the budget of terms gives them no family. Smaller sets for every imprecise test
+raised F1 by 0.01 with 100 variables, and doubled the clear edges that four development studies separate. They were not kept.
+
 ## A hidden factor
 
 One noise draw separated two effects of a hidden cause given five other effects, and another draw called them `adjacent`. `check_common_factors` now asks whether the ends and two members fit one factor.

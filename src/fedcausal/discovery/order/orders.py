@@ -57,10 +57,14 @@ class Orders:
     joint_causes: list[JointCauses]
 
     @cached_property
+    def parent_shares(self) -> NDArray[np.float64]:
+        """[effect, cause]: the share of the sampled graphs that have each directed edge."""
+        return np.asarray(self.is_parent.mean(axis=0))
+
+    @cached_property
     def edge_shares(self) -> NDArray[np.float64]:
         """Symmetric: the share of the sampled graphs that have each edge."""
-        shares = self.is_parent.mean(axis=0)
-        return shares + shares.T
+        return self.parent_shares + self.parent_shares.T
 
     @cached_property
     def certain_causes(self) -> list[frozenset[int]]:

@@ -57,6 +57,8 @@ def list_alternative_sets(
     starts, matrix, errors = summary.correlations
     is_similar = _find_similar_variables(summary, x) | _find_similar_variables(summary, y)
     is_joined = is_linked[x] & is_linked[y] | _find_imprecise_paths(summary, test, is_linked)
+    # A parent of most sampled graphs is missing from `given` if no site holds it with all the others.
+    is_joined |= orders.parent_shares[y] > 0.5
     is_added = (is_joined | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
     is_added[[item for item in summary.list_block_rivals(y) if not is_excluded[item, x]]] = True
     optional = [
@@ -120,7 +122,7 @@ def _list_effect_sets(
             and x not in inputs
             and not neighbourhoods.is_excluded[derived, x]
         ):
-            causes = np.flatnonzero(orders.is_parent[:, x].mean(axis=0) > 0.5).tolist()
+            causes = np.flatnonzero(orders.parent_shares[x] > 0.5).tolist()
             yield summary.add_selectors(given.union(causes) - inputs | {derived}) - {x, y}
 
 

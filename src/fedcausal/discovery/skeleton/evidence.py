@@ -18,7 +18,7 @@ from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_k
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
 from fedcausal.discovery.skeleton.reversals import can_doubt
 from fedcausal.discovery.skeleton.rivals import is_contradicted, is_predicted, remove_refuted_rivals
-from fedcausal.discovery.skeleton.smaller_sets import list_smaller_sets
+from fedcausal.discovery.skeleton.smaller_sets import find_nearby, list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
@@ -74,7 +74,7 @@ class Evidence:
                 self.summary,
                 x,
                 y,
-                self.neighbourhoods.is_linked[[x, y]].any(axis=0) & (positions < positions[y]),
+                find_nearby(test, self.neighbourhoods.is_linked) & (positions < positions[y]),
             )
         ]
         separations = [test for test in self.tester.run_tests(keys) if test.verdict == Verdict.INDEPENDENT]

@@ -7,7 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.moment.result_cache import cache_results
+from fedcausal.independence.family.verdicts import Test
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.protocol.tester import Verdict
 
 # The number of sites, from the largest, whose variables each give a set.
 _MAX_SITE_COUNT = 6
@@ -16,6 +18,17 @@ _MAX_SET_SIZE = 8
 _TARGET_Z = 1.5
 # A member leaves this share of its own variance, and of that of each end.
 _MIN_RESIDUAL_SHARE = 0.05
+
+
+def find_nearby(test: Test, is_linked: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return the neighbours of the ends, and if no site can run `test`, their neighbours too.
+
+    A site that lacks a parent may hold the next variable on the same path.
+    """
+    is_near = is_linked[list(test.key.pair)].any(axis=0)
+    return np.asarray(
+        is_near | is_linked[is_near].any(axis=0) if test.verdict == Verdict.UNTESTABLE else is_near
+    )
 
 
 def list_smaller_sets(
