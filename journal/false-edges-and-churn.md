@@ -86,7 +86,7 @@ Bounding an unobserved path by 1.2 instead of 2 times its correlation confirmed 
 
 F1 counts an `unresolved` pair as an edge. A study with 15% latent variables and overlapping sites has about 95 such pairs without an edge, and an F1 of 0.93 allows about 20.
 
-- For about 45, no site holds the pair with any set of its ancestors that separates it. Only a test that joins correlations from different sites could decide them, and that assumes equal slopes at all sites.
+- For about 40, no site holds the pair with any set of its ancestors that separates it. Only a test that joins correlations from different sites could decide them, and that assumes equal slopes at all sites.
 - For about 17, a challenge separates the pair, but a hidden confounder and a cancellation explain that equally. Accepting every subset of the parents that halves the effect would separate 80 such pairs and 5 true edges in six studies, but also 65 clear edges in the 18 clinical studies.
 - Searching two steps from the ends for a set that one site holds raised F1 from 0.757 to 0.765, and was kept. Doing so for pairs that the sampled graphs join gave 0.785, and six more missed edges.
 
