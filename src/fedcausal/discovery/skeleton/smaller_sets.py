@@ -6,8 +6,8 @@ That happens if no site holds the pair with all parents, if few records do, or i
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.family.verdicts import Test
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
