@@ -1,7 +1,10 @@
 """A record, a plan and a graph depend on neither the batch, the threads, the cache nor the heap's content."""
 
 import ctypes
+import os
 import platform
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -81,3 +84,29 @@ def test_plan_and_graph_are_the_same_without_a_cache(reference, perturbed_heap):
         assert derive_plan_round(sources, source, 8) == source.get_round_content(plan_round)
     graph = build_graph(Inspector(roster, source, DecidedTests(), 8), (), reference.graph.settings)
     assert graph == reference.graph
+
+
+SHARED_HEAP_SCRIPT = """
+from concurrent.futures import ThreadPoolExecutor
+import numpy as np
+from fedcausal.independence.family.damping import solve_filtered
+
+def count_solutions(seed):
+    rows, results = np.random.default_rng(seed).normal(size=(200, 60)), set()
+    information = rows.T @ rows
+    for _ in range(500):
+        solve_filtered(information, np.ones(60), 1.0, np.arange(60), targets := rows[:3].copy())
+        results.add(targets.tobytes())
+    return len(results)
+
+print(max(ThreadPoolExecutor(4).map(count_solutions, range(4))))
+"""
+
+
+def test_threads_that_share_one_heap_get_the_same_solutions():
+    """With one arena, another thread soon reuses any memory that a kernel has freed too early."""
+    environment = os.environ | {"MALLOC_ARENA_MAX": "1"}
+
+    output = subprocess.check_output([sys.executable, "-c", SHARED_HEAP_SCRIPT], env=environment, text=True)
+
+    assert output.strip() == "1"
