@@ -65,7 +65,8 @@ def check_new_graph_is_verified(client, cluster, directory):
         report = verify_bundle(directory / "new.zip", read_trusted_keys(directory / "keys.txt"))
         return None if "no site's signature" in report.conclusion else report
 
-    assert wait_until(verify_download).outcome == "verified"
+    report = wait_until(verify_download)
+    assert report.outcome == "verified", report.checks
 
 
 def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(tmp_path):
