@@ -55,7 +55,7 @@ def read_members(path):
         return {name: archive.read(name) for name in archive.namelist()}
 
 
-def check_new_graph_is_verified(client, cluster, directory):
+def check_new_graph_is_verified(client, cluster, directory, release):
     """The search may use a site's stored answers before the upgraded site has signed its cohorts."""
     commands = (("site", "ledger", node.directory, "--fingerprint") for node in cluster.sites.values())
     (directory / "keys.txt").write_text("".join(run_command(*command).stdout for command in commands))
@@ -66,7 +66,16 @@ def check_new_graph_is_verified(client, cluster, directory):
         return None if "no site's signature" in report.conclusion else report
 
     report = wait_until(verify_download)
-    assert report.outcome == "verified", report.checks
+    unchecked = {check.name: check for check in report.checks if check.outcome != "passed"}
+    if release not in EARLIER_COMMITS or not LocalGraph(directory / "results").roster.plan:
+        assert report.outcome == "verified", unchecked
+        return
+    # The sites have paid for the earlier release's plan, so it stays. Only that release can derive it.
+    assert report.outcome == "incomplete" and list(unchecked) == ["plan"], unchecked
+    assert f"commit {EARLIER_COMMITS[release]}" in unchecked["plan"].summary
+    options = ["--roster-from", directory / "new.zip", "--seed", SEED, "--no-report"]
+    run_fedcausal("reference", directory / "study", "-o", directory / "reference", *options)
+    assert read_graph(directory / "reference") == LocalGraph(directory / "new.zip").document
 
 
 def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(tmp_path):
@@ -96,7 +105,7 @@ def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(t
             assert client.explain_pair(graph.edges[0].source, graph.edges[0].target).tests
             status = client.wait_for_search(client.submit_search().search_id, timeout=300)
             assert status.sites == graph.sites
-            check_new_graph_is_verified(client, cluster, directory)
+            check_new_graph_is_verified(client, cluster, directory, release)
         for name, node in cluster.sites.items():
             assert list_charges(node.directory)[: len(charges[name])] == charges[name]
 

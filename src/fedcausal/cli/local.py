@@ -152,10 +152,14 @@ def reference_command(
 
         display.show_progress(SearchProgress("reading"))
         _warn_about_columns(study)
-        if base and roster and seed is not None:
+        if local_graph and base and roster and seed is not None:
             exports = open_exports(study, roster, additions)
             display.show_progress(SearchProgress("answers"))
-            result = run_roster_reference(roster, base, exports, seed, settings, report_progress, threads)
+            is_derivable = all(item.is_derivable for item in roster.plan_rounds.values())
+            stored_plan = None if is_derivable else local_graph.inspector.source
+            result = run_roster_reference(
+                roster, base, exports, seed, settings, report_progress, threads, stored_plan
+            )
         else:
             display.show_progress(SearchProgress("answers"))
             if base and seed is not None:

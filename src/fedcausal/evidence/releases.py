@@ -1,7 +1,7 @@
 """Which release can recompute a roster's tests. Each release has the code of one test version only."""
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
+from fedcausal.protocol.roster import TEST_CODE_VERSION, PlanRound, Roster
 
 # The last release of each earlier test code version.
 _RELEASES = {
@@ -20,14 +20,23 @@ def is_recomputable(roster: Roster) -> bool:
     return roster.test_code_version == TEST_CODE_VERSION
 
 
+def _name_release(version: int) -> str:
+    return f"fedcausal at {_RELEASES[version]}" if version in _RELEASES else "the release that published it"
+
+
+def describe_plan_release(plan_round: PlanRound) -> str:
+    version = plan_round.test_code_version or 8
+    return (
+        f"the query plan dates from test code version {version} and this release has version "
+        f"{TEST_CODE_VERSION}; {_name_release(version)} derives it again, from an earlier bundle"
+    )
+
+
 def describe_release(roster: Roster) -> str:
     version = roster.test_code_version
-    release = (
-        f"fedcausal at {_RELEASES[version]}" if version in _RELEASES else "the release that published it"
-    )
     return (
         f"the graph has test code version {version} and this release has version {TEST_CODE_VERSION}; "
-        f"{release} recomputes it"
+        f"{_name_release(version)} recomputes it"
     )
 
 

@@ -11,7 +11,15 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import Query, compute_query_id
-from fedcausal.protocol.roster import Cohort, Plan, PlanRound, Roster, RosterCohort, RosterSite
+from fedcausal.protocol.roster import (
+    TEST_CODE_VERSION,
+    Cohort,
+    Plan,
+    PlanRound,
+    Roster,
+    RosterCohort,
+    RosterSite,
+)
 
 # The families, and their follow-up.
 PLAN_ROUND_COUNT = 2
@@ -64,7 +72,7 @@ def extend_plan(sources: Roster, content: RoundContent) -> Plan:
     assert sources.plan is not None
     digest = compute_digest(encode_round_content(content))
     query_id = digest if content.query is None else compute_query_id(content.query)
-    plan_round = PlanRound(query_id, digest, sources.dictionary, sources.sites)
+    plan_round = PlanRound(query_id, digest, sources.dictionary, sources.sites, TEST_CODE_VERSION)
     return replace(sources.plan, rounds=(*sources.plan.rounds, plan_round))
 
 

@@ -86,6 +86,12 @@ class PlanRound(msgspec.Struct, frozen=True):
     content_digest: str
     dictionary: Dictionary
     sources: tuple[RosterSite, ...]
+    # Of the code that derived it, since a plan outlasts an upgrade. Version 8 did not record it.
+    test_code_version: int | UnsetType = UNSET
+
+    @property
+    def is_derivable(self) -> bool:
+        return self.test_code_version == TEST_CODE_VERSION
 
     @property
     def has_query(self) -> bool:

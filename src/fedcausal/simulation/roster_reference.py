@@ -7,7 +7,7 @@ from pathlib import Path
 from fedcausal.discovery.pipeline import build_graph, read_waiting_records
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.discovery.result import ProgressCallback
-from fedcausal.evidence.releases import check_recomputable
+from fedcausal.evidence.releases import check_recomputable, describe_plan_release
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
@@ -24,7 +24,13 @@ from fedcausal.protocol.encoding import Arrays, decode_arrays
 from fedcausal.protocol.epochs import EPOCHS_PER_YEAR
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument
-from fedcausal.protocol.plans import RoundContent, collect_cohorts, extend_plan, iterate_derivations
+from fedcausal.protocol.plans import (
+    PlanSource,
+    RoundContent,
+    collect_cohorts,
+    extend_plan,
+    iterate_derivations,
+)
 from fedcausal.protocol.queries import CountQuery, Query
 from fedcausal.protocol.roster import NoisePlan, PlanRound, Roster, RosterCohort
 from fedcausal.protocol.settings import SearchSettings
@@ -97,10 +103,14 @@ def run_roster_reference(
     settings: SearchSettings | None = None,
     report_progress: ProgressCallback | None = None,
     thread_count: int | None = None,
+    stored_plan: PlanSource | None = None,
 ) -> ReferenceResult:
-    """Recompute every answer and plan round of `roster` from the records, and search it."""
+    """Recompute every answer and plan round of `roster` from the records, and search it.
+
+    The rounds that an earlier release derived come from `stored_plan`.
+    """
     check_recomputable(roster)
-    source = _RosterInputs(roster, exports, seed, thread_count or count_usable_cores())
+    source = _RosterInputs(roster, exports, seed, thread_count or count_usable_cores(), stored_plan)
     inspector = Inspector(roster, source, DecidedTests(), source.thread_count, cache=source.engines)
     settings, waiting = settings or published.settings, read_waiting_records(published)
     graph = build_graph(inspector, published.excluded_sites, settings, report_progress, waiting)
@@ -111,7 +121,12 @@ class _RosterInputs:
     """An `AnswerSource` and a `PlanSource`. The roster only selects which exports form each cohort."""
 
     def __init__(
-        self, roster: Roster, exports: Mapping[str, Sequence[CohortTable]], seed: int, thread_count: int
+        self,
+        roster: Roster,
+        exports: Mapping[str, Sequence[CohortTable]],
+        seed: int,
+        thread_count: int,
+        stored_plan: PlanSource | None,
     ) -> None:
         self.thread_count, self.engines = thread_count, EngineCache()
         cohorts = collect_cohorts(roster)
@@ -124,6 +139,11 @@ class _RosterInputs:
         self._bodies: dict[tuple[str, str], dict[Query, bytes]] = {key: {} for key in cohorts}
         self._contents: dict[str, RoundContent] = {}
         for sources, plan_round in iterate_derivations(roster):
+            if not plan_round.is_derivable:
+                if stored_plan is None:
+                    raise InputError(describe_plan_release(plan_round))
+                self._contents[plan_round.content_digest] = stored_plan.get_round_content(plan_round)
+                continue
             content = self._contents[plan_round.content_digest] = derive_plan_round(
                 sources, self, thread_count, self.engines
             )

@@ -8,6 +8,7 @@ from itertools import chain
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.evidence.bundle.stored_answers import CheckedAnswers
 from fedcausal.evidence.concealment import list_plan_withholders
+from fedcausal.evidence.releases import describe_plan_release
 from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import format_count, join_names
 from fedcausal.independence.engine_cache import EngineCache
@@ -47,7 +48,7 @@ def start_plan_check(
     problems += [
         f"plan round {digest} is not in the roster" for digest in sorted(contents.keys() - expected_digests)
     ]
-    derivations = [] if problems else list(iterate_derivations(roster))
+    derivations = [] if problems else [item for item in iterate_derivations(roster) if item[1].is_derivable]
 
     def list_problems(derivation: tuple[Roster, PlanRound]) -> list[str]:
         sources, plan_round = derivation
@@ -61,7 +62,12 @@ def start_plan_check(
         f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of "
         f"{contributors}, are identical"
     )
+    earlier_rounds = [item for item in roster.plan_rounds.values() if not item.is_derivable]
+    if earlier_rounds:
+        summary = describe_plan_release(earlier_rounds[0])
     is_large = len(roster.dictionary.names) >= _MIN_FORKED_VARIABLE_COUNT
     process_count = min(count_usable_cores() // 2, PLAN_ROUND_COUNT) if is_large else 1
     with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
-        yield lambda: build_check("plan", summary, [*problems, *chain(*deriving.collect_results())])
+        yield lambda: build_check(
+            "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)
+        )
