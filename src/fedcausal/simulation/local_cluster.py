@@ -21,8 +21,9 @@ from fedcausal.coordinator.setup import ReplicaAddress, init_cluster, set_defaul
 from fedcausal.coordinator.sites.dispatch import PROGRESS_TIMEOUT
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.simulation.forked_process import ForkServer
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
-from fedcausal.simulation.node import Node
+from fedcausal.simulation.node import Node, build_node_environment
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.connection import Credential, read_credential
@@ -51,8 +52,9 @@ class LocalCluster:
             raise InputError(f"{directory} has no replicas; run `fedcausal cluster init` first")
         (directory / "logs").mkdir(exist_ok=True)
         self.replicas = {path.name: self._create_replica(path) for path in replica_directories}
-        self.sites = self._create_sites(study, seed) if study else {}
         self._site_paths = study.site_paths if study else {}
+        self._site_sizes = {name: _measure_size(path) for name, path in self._site_paths.items()}
+        self.sites = self._create_sites(study, seed) if study else {}
 
     def __enter__(self) -> "LocalCluster":
         self._lock_file = open(self.directory / ".up.lock", "w")
@@ -62,15 +64,25 @@ class LocalCluster:
             self._lock_file.close()
             raise InputError(f"the cluster in {self.directory} is already running") from None
         _bypass_proxy()
+        self._fork_server = None
         try:
-            for node in self.nodes:
+            if self.sites:
+                self._fork_server = ForkServer(
+                    self.directory / "logs" / "fork-server.log", build_node_environment()
+                )
+            for node in self.replicas.values():
                 node.start()
+            # The largest sites take longest.
+            for name in sorted(self.sites, key=lambda name: -self._site_sizes.get(name, 0)):
+                self.sites[name].start(self._fork_server)
         except BaseException:
             self.__exit__()
             raise
         return self
 
     def __exit__(self, *exception: object) -> None:
+        if self._fork_server:
+            self._fork_server.close()
         # The kernel takes about 50 ms to free one process's memory.
         with ThreadPoolExecutor(len(self.nodes)) as pool:
             list(pool.map(Node.kill, self.nodes))
@@ -82,7 +94,7 @@ class LocalCluster:
 
     @contextlib.contextmanager
     def compile_kernels(self) -> Iterator[None]:
-        """Compile the search's kernels in one more process, ahead of the sites' first use of them."""
+        """Compile the kernels in further processes, ahead of the nodes' first use of them."""
         arguments = ["fedcausal.simulation.warm_up"]
         node = Node("warm-up", self.directory, arguments, self.directory / "logs" / "warm-up.log")
         try:
@@ -141,8 +153,7 @@ class LocalCluster:
         return Node(path.name, path, arguments, self.directory / "logs" / f"{path.name}.log")
 
     def _create_sites(self, study: LocalStudy, seed: int | None) -> dict[str, Node]:
-        sizes = {name: _measure_size(path) for name, path in study.site_paths.items()}
-        nodes = {}
+        sizes, nodes = self._site_sizes, {}
         for name, data_path in study.site_paths.items():
             path, invitation_path = self.directory / "sites" / name, self.get_credential_path(name)
             if not invitation_path.exists():

@@ -9,7 +9,15 @@ import threading
 from collections.abc import Sequence
 from pathlib import Path
 
+from fedcausal.simulation.forked_process import ForkedProcess, ForkServer
+
 _LOG_TAIL_SIZE = 4000
+_COMMAND_PREFIX = (sys.executable, "-P", "-m", "fedcausal.simulation.node_main")
+
+
+def build_node_environment() -> dict[str, str]:
+    # Every parallel pass has its own threads, so idle BLAS threads would only slow the start.
+    return os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 
 
 class Node:
@@ -20,15 +28,16 @@ class Node:
         self.name = name
         self.directory = directory
         self.log_path = log_path
-        self._command = [sys.executable, "-P", "-m", "fedcausal.simulation.node_main", *map(str, arguments)]
-        self._process: subprocess.Popen[bytes] | None = None
+        self._command = [*_COMMAND_PREFIX, *map(str, arguments)]
+        self._process: subprocess.Popen[bytes] | ForkedProcess | None = None
         self._lock = threading.Lock()
 
-    def start(self) -> None:
+    def start(self, fork_server: ForkServer | None = None) -> None:
         """Do nothing if the node is started."""
-        # Every parallel pass has its own threads, so idle BLAS threads would only slow the start.
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
+        environment = build_node_environment()
         with self._lock, self.log_path.open("ab") as log:
+            if fork_server and not self._process:
+                self._process = fork_server.fork_node(self._command[len(_COMMAND_PREFIX) :], self.log_path)
             self._process = self._process or subprocess.Popen(
                 self._command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment, process_group=0
             )
@@ -61,6 +70,9 @@ class Node:
         return self.log_path.read_bytes()[-_LOG_TAIL_SIZE:].decode(errors="replace").strip()
 
     def _send_signal(self, signal_number: int) -> None:
+        if isinstance(self._process, ForkedProcess):
+            # The server reaps a node at once, and another process may then get its id.
+            self._process.poll()
         if self._process is not None and self._process.returncode is None:
             with contextlib.suppress(ProcessLookupError, PermissionError):
                 os.killpg(self._process.pid, signal_number)

@@ -3,6 +3,7 @@
 Usage: python -m fedcausal.simulation.node_main MODULE [arguments]
 """
 
+import contextlib
 import os
 import runpy
 import signal
@@ -12,11 +13,16 @@ import threading
 
 def _exit_with_supervisor() -> None:
     # The supervisor holds the only write end of standard input, and never writes.
-    os.read(0, 1)
+    with contextlib.suppress(ConnectionError):
+        os.read(0, 1)
     os.killpg(os.getpid(), signal.SIGKILL)
 
 
-if __name__ == "__main__":
+def run_node(arguments: list[str]) -> None:
     threading.Thread(target=_exit_with_supervisor, daemon=True).start()
-    del sys.argv[0]
-    runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)
+    sys.argv = arguments
+    runpy.run_module(arguments[0], run_name="__main__", alter_sys=True)
+
+
+if __name__ == "__main__":
+    run_node(sys.argv[1:])

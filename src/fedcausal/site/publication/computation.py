@@ -4,6 +4,7 @@ import time
 from collections import Counter
 from collections.abc import Mapping
 
+from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.privacy.mechanism import compute_noise_scale
@@ -24,6 +25,7 @@ GATED_BODY = b""
 # No noisy count precedes that of a population, so its delay takes the source to have this many deviations of
 # that count in records. A source that can pass the gate has more. The exact number would show in the delay.
 _MIN_SOURCE_DEVIATIONS = 4
+_KERNEL_PREFIXES = ("fedcausal.queries.", "fedcausal.numerics.products:")
 
 
 class AnswerComputer:
@@ -48,6 +50,14 @@ class AnswerComputer:
         # The cohorts whose summaries `prepare_summaries` has attempted.
         self._prepared_ids: set[str] = set()
         self._pass_counts = Counter[str]()
+        self._pending_kernels = read_kernel_list(*_KERNEL_PREFIXES)
+
+    def prepare_kernel(self, authority: Authority) -> bool:
+        """Compile one kernel of the passes, once a cohort is in service. Return False if none is left."""
+        if not (authority.exports and self._pending_kernels):
+            return False
+        compile_listed_kernel(self._pending_kernels.pop(0))
+        return True
 
     def prepare_summaries(self, authority: Authority) -> bool:
         """Compute the summaries of one cohort in service. Return False if each has been attempted."""
