@@ -251,9 +251,12 @@ def run_locally(options):
     print(json.dumps(result), flush=True)
     exports = {name: [table] for name, table in tables.items()}
     if not options.no_reference:
-        assert run_roster_reference(roster, graph, exports, SEED).graph == graph, (
-            "the graph is not the reference"
-        )
+        expected = run_roster_reference(roster, graph, exports, SEED).graph
+        names = [name for name in graph.__struct_fields__ if getattr(graph, name) != getattr(expected, name)]
+        if names and options.cluster_directory:
+            for name, item in (("graph", graph), ("reference", expected), ("roster", roster)):
+                (options.cluster_directory / f"{name}.json").write_bytes(msgspec.json.encode(item))
+        assert not names, f"the graph differs from the reference in {names}"
         print("The graph equals the reference for its roster.")
 
 
