@@ -38,6 +38,9 @@ killed in the first round, one stopped in the second and one silently partitione
 Each search had one roster, and no site had more ledger entries than without faults. The second derivation took 3.8 s with the leader's fault against 2.3 s without it in the first
 study, and 5.6 s against 3.9 s in the second. In the first study, 12.6 s were spent waiting for the last grace period, because the search itself took 2 s. The parts were not measured separately.
 
+The graph of the first study equalled the reference. That of the second did not, and was not kept. Its code had a kernel that could free an array early, which made multi-threaded
+results differ sporadically until commit f615fa70, and the source files changed while the reference ran. Neither is proven to be the cause. A repeat took 64.7 s, and equalled the reference.
+
 ## The leader's overhead
 
 At 40 sites the leader's main process used 7.6 s and 10.4 s of CPU in those searches without faults. At 200 sites, as threads of 4 processes on the same 3 cores, it used 35 s in 93 s.
