@@ -47,7 +47,14 @@ Answering 503 with the leader's address would have failed browsers and scripts.
 
 The explanations are the bundle's last member before the manifest. The other 80 to 110 MB are sent while they are computed, since they take 6 to 9 s at 100 Mbit/s.
 
+## A failed verification
+
+`verify` exited with 1 on a `registry` bundle of 40 sites, and the benchmark did not keep its output. The explanations were the first suspect, because they use LAPACK. But all 3,178 kept their bytes across
+hash seeds, process counts, a warm and a cold engine, and OpenBLAS's Haswell kernels. One of four runs with `MALLOC_PERTURB_` aborted with a corrupt heap. The family solver of that commit used matrices after
+they were freed, which f615fa70 fixed. That is the likely cause, but the failing run was not repeated.
+
 ## What is left
 
+- On 32 cores the report and the bundle of `consortium` take 9.7 s, against a target of 5 s. Loading before the fork takes about 1.5 s, and the bundle needs a second worker, which starts cold. The other phases were not timed separately.
 - Each family answer quotes its query: 17 MB of the 85 MB. Deflate would reduce that to 3 MB, but gains only 12% on the sums. Storing each query once needs a new answer layout, and was not built.
 - The report is rendered after the explanations are committed, in a second fork. Rendering it in the first would save that step on the leader only.

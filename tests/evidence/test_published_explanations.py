@@ -2,6 +2,7 @@
 
 import io
 import json
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -81,6 +82,7 @@ def test_bundle_in_two_steps_has_the_same_bytes_and_keeps_its_start(search, expl
 def test_verify_recomputes_them_while_other_processes_derive_the_plan(search, path, monkeypatch):
     monkeypatch.setattr(plan_checks, "_MIN_FORKED_VARIABLE_COUNT", 0)
     monkeypatch.setattr(plan_checks, "count_usable_cores", lambda: 4)
+    monkeypatch.setattr(plan_checks, "threading", SimpleNamespace(active_count=lambda: 1))
     report = verify_bundle(path, search.trusted_keys)
     assert report.outcome == "verified"
     assert {"explanations", "plan"} <= {check.name for check in report.checks}

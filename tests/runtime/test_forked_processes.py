@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 
 import pytest
 
@@ -25,6 +26,19 @@ def test_caller_computes_the_items_of_a_lost_child(signal_number):
 
     with ForkedMap(square_item, range(10), 2, stall_timeout=1) as computing:
         assert computing.collect_results() == [item**2 for item in range(10)]
+
+
+def test_caller_computes_the_items_if_children_inherit_a_held_lock():
+    lock = threading.Lock()
+
+    def square_item(item):
+        with lock:
+            return item**2
+
+    lock.acquire()
+    with ForkedMap(square_item, range(4), 2, stall_timeout=1) as computing:
+        lock.release()
+        assert computing.collect_results() == [0, 1, 4, 9]
 
 
 def test_error_is_raised_in_the_caller():

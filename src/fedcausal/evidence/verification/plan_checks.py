@@ -1,6 +1,7 @@
 """Whether each round of a bundle's query plans follows from the answers of its sources."""
 
 import math
+import threading
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from itertools import chain
@@ -66,7 +67,9 @@ def start_plan_check(
     if earlier_rounds:
         summary = describe_plan_release(earlier_rounds[0])
     is_large = len(roster.dictionary.names) >= _MIN_FORKED_VARIABLE_COUNT
-    process_count = min(count_usable_cores() // 2, PLAN_ROUND_COUNT) if is_large else 1
+    # A round has no time limit, so a child must not inherit a lock that another thread holds.
+    should_fork = is_large and threading.active_count() == 1
+    process_count = min(count_usable_cores() // 2, PLAN_ROUND_COUNT) if should_fork else 1
     with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
         yield lambda: build_check(
             "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)
