@@ -22,7 +22,9 @@ from fedcausal.ingest.mapping.altered_codes import (
     remove_decoration,
 )
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.mapping.plain_columns import INVALID_CODE, MAX_LOOKUP_SIZE, PlainRule
 from fedcausal.ingest.mapping.short_numbers import (
+    FLOAT64_BIT_COUNT,
     TEXT_TOLERANCE,
     count_significand_bits,
     list_truncations,
@@ -43,7 +45,7 @@ from fedcausal.protocol.text_values import (
     parse_number,
 )
 
-_INVALID_CODE = 254
+_FLOAT_LIMIT = float(np.finfo(np.float32).max)
 _CACHED_VALUE_COUNT = 1024
 _POINT_FORMAT = NumberFormat(".")
 _TEXT_TYPE_IDS = {
@@ -151,12 +153,6 @@ def _replace_nulls(column: Column, array: pa.Array, replacement: float) -> Colum
 def _gather_values(values: Column, indices: Column) -> Column:
     """An index beyond `values` gives the last one."""
     column = np.empty(len(indices), values.dtype)
-    if len(values) == 3:
-        # Most variables are binary, and this loop vectorizes.
-        first, second, last = values[0], values[1], values[2]
-        for row in range(len(indices)):
-            column[row] = first if indices[row] == 0 else second if indices[row] == 1 else last
-        return column
     for row in range(len(indices)):
         column[row] = values[min(np.uintp(indices[row]), np.uintp(len(values) - 1))]
     return column
@@ -181,6 +177,10 @@ def _check_type(array: pa.Array, variable: Variable) -> None:
     if not (is_number_type(array.type) or is_text_type(array.type) or is_flag):
         detail = f"its type is {array.type}, which cannot hold a {variable.type} variable"
         raise InvalidValueError(None, "the wrong type", detail)
+
+
+def _has_special_missing_value(mapping: VariableMapping) -> bool:
+    return any(map(_SPECIAL_MISSING_VALUE.fullmatch, mapping.codes))
 
 
 def _check_special_missing_values(array: pa.Array, mapping: VariableMapping) -> None:
@@ -232,6 +232,13 @@ class LevelConverter:
         prefixes = {text: self._prefixes[fold_text(text)] for text in mapping.prefixes}
         self._altered_codes = AlteredCodeFinder(codes, prefixes)
         self._find_alteration = lru_cache(_CACHED_VALUE_COUNT, typed=True)(self._describe_alteration)
+        self.plain_rule = None
+        if not (
+            self._prefixes or _has_special_missing_value(mapping) or stored_bit_count != FLOAT64_BIT_COUNT
+        ):
+            # An export may number the levels from 1.
+            values = [None, *range(min(max(len(variable.levels), 2) + 1, MAX_LOOKUP_SIZE))]
+            self.plain_rule = PlainRule(np.array(list(map(self._find_code, values)), np.uint8))
 
     def convert(self, array: pa.Array) -> Column:
         _check_special_missing_values(array, self._mapping)
@@ -247,8 +254,8 @@ class LevelConverter:
         values, indices = _index_levels(array)
         codes = np.array([self._find_code(value) for value in values], np.uint8)
         column = expand_indices(indices, codes, self._find_code(None))
-        if _INVALID_CODE in codes and _INVALID_CODE in column:
-            row_index = int(np.argmax(column == _INVALID_CODE))
+        if INVALID_CODE in codes and INVALID_CODE in column:
+            row_index = int(np.argmax(column == INVALID_CODE))
             kind = "one of the mapping's codes" if self._is_mapped else "a declared level"
             detail = (
                 f"{quote_value(array, row_index)} is not {kind} ({self._expected[:300]}); "
@@ -315,7 +322,7 @@ class LevelConverter:
         if (code := self._numeric_codes.get(number)) is not None:
             if prefix is not None and _LEADING_ZERO.match(folded) and self._prefixes[prefix] != code:
                 # The diagnosis 0412 is not 412. Only a prefix of its own says which of the two it is.
-                return self._prefixes[prefix] if prefix else _INVALID_CODE
+                return self._prefixes[prefix] if prefix else INVALID_CODE
             return code
         # `text` has only the digits that a float32 needs.
         number = value if isinstance(value, float) else number
@@ -323,8 +330,8 @@ class LevelConverter:
             return self._match_value(restored)
         if folded in DISCRETE_MISSING_SPELLINGS:
             # With a code for the empty text, NULL could mean that code or a missing value.
-            return _INVALID_CODE if "" in self._mapping.codes else MISSING_CODE
-        return _INVALID_CODE if prefix is None or "\ufffd" in text else self._prefixes[prefix]
+            return INVALID_CODE if "" in self._mapping.codes else MISSING_CODE
+        return INVALID_CODE if prefix is None or "\ufffd" in text else self._prefixes[prefix]
 
 
 def _keeps_all_digits(values: Sequence[object], bit_count: int | None) -> bool:
@@ -338,7 +345,7 @@ def _index_codes(codes: dict[str, int], compute_key: Callable[[str], Hashable]) 
     for text, code in codes.items():
         key = compute_key(text)
         if key is not None:
-            index[key] = code if index.get(key, code) == code else _INVALID_CODE
+            index[key] = code if index.get(key, code) == code else INVALID_CODE
     return index
 
 
@@ -390,6 +397,8 @@ class NumberConverter:
             for truncation in list_truncations(code, stored_bit_count)
         }
         self._null_value = self._numbers_by_text[""]
+        is_unchanged = not (self._replacements or mapping.codes) and (mapping.scale, mapping.offset) == (1, 0)
+        self.plain_rule = PlainRule(None, *_get_bounds(variable)) if is_unchanged else None
 
     def convert(self, array: pa.Array) -> Column:
         _check_special_missing_values(array, self._mapping)
@@ -457,6 +466,13 @@ class NumberConverter:
         return self._replacements.get(number, number)
 
 
+def _get_bounds(variable: Variable) -> tuple[float, float]:
+    return (
+        -_FLOAT_LIMIT if variable.lower is None else variable.lower,
+        _FLOAT_LIMIT if variable.upper is None else variable.upper,
+    )
+
+
 def enforce_bounds(
     column: Column,
     array: pa.Array,
@@ -464,9 +480,7 @@ def enforce_bounds(
     mapping: VariableMapping,
     format_bound: Callable[[float], str] = "{:g}".format,
 ) -> Column:
-    limit = np.finfo(np.float32).max
-    lower = -limit if variable.lower is None else np.float32(variable.lower)
-    upper = limit if variable.upper is None else np.float32(variable.upper)
+    lower, upper = map(np.float32, _get_bounds(variable))
     column.flags.writeable = False
     if _count_outside(column, lower, upper) == 0:
         return column
@@ -475,7 +489,9 @@ def enforce_bounds(
         return np.where(is_outside, np.float32(np.nan), column)
     if np.isinf(column).any():
         row_index = int(np.argmax(np.isinf(column)))
-        detail = f"{quote_value(array, row_index)} is infinite or beyond {limit:.1e}; correct the value, "
+        detail = (
+            f"{quote_value(array, row_index)} is infinite or beyond {_FLOAT_LIMIT:.1e}; correct the value, "
+        )
         detail += "or add it to `missing` in the mapping file"
         raise InvalidValueError(row_index, "an infinite value", detail)
     if mapping.out_of_bounds == "clip":
@@ -516,6 +532,9 @@ def _describe_number_error(error: NumberError, array: pa.Array, row_index: int) 
 
 
 class Converter(Protocol):
+    # What `convert` does to an array of numbers, if `convert_plain_columns` can do the same.
+    plain_rule: PlainRule | None
+
     def convert(self, array: pa.Array) -> Column: ...
 
 

@@ -22,6 +22,7 @@ from fedcausal.ingest.mapping.conversion import (
     quote_value,
 )
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.mapping.plain_columns import PlainRule
 from fedcausal.ingest.table import Column
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.dictionary_types import DATE_ORIGIN, format_day, parse_day
@@ -36,6 +37,8 @@ _ADVICE = 'export it as YYYY-MM-DD, or set `date_format` in the mapping file, as
 
 class DateConverter:
     """Accepts dates, timestamps in their own time zone, and text in ISO 8601 or in the `date_format`."""
+
+    plain_rule: PlainRule | None = None
 
     def __init__(self, variable: Variable, mapping: VariableMapping) -> None:
         self._variable, self._mapping = variable, mapping

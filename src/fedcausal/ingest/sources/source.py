@@ -19,6 +19,7 @@ from fedcausal.ingest.mapping.columns import ColumnMatcher
 from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.ingest.mapping.dates import DateConverter
 from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
+from fedcausal.ingest.mapping.plain_columns import convert_plain_columns
 from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
 from fedcausal.ingest.sources.file_source import FileSource
@@ -177,11 +178,11 @@ class MappedSource:
             self._get_converter(name, matched.number_format, matched.get_stored_bit_count(index))
             for name, index in zip(names, column_indices, strict=True)
         ]
-        columns = []
+        columns, plain_columns = [], convert_plain_columns([item.plain_rule for item in converters], arrays)
         with nullcontext() if any(map(needs_parsing, converters, arrays)) else SHORT_CALL_LOCK:
-            for name, converter, array in zip(names, converters, arrays, strict=True):
+            for name, converter, array, plain in zip(names, converters, arrays, plain_columns, strict=True):
                 try:
-                    columns.append(converter.convert(array))
+                    columns.append(converter.convert(array) if plain is None else plain)
                 except InvalidValueError as error:
                     raise matched.describe_error(error, rows, name) from None
         if rows.is_blank is not None and rows.is_blank.any():
