@@ -22,6 +22,8 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [clocks-and-workers](clocks-and-workers.md) | Wrong clocks and stalled workers |
 | [closed-sockets](closed-sockets.md) | A closed socket that reads another file |
 | [compaction](compaction.md) | Compaction, garbage collection and repair |
+| [compute-pool](compute-pool.md) | Searches on further machines |
+| [contingency-tables](contingency-tables.md) | Contingency tables for discrete networks |
 | [continual-release](continual-release.md) | Releasing nightly additions |
 | [coordinator-process-model](coordinator-process-model.md) | Where the coordinator computes |
 | [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
@@ -74,13 +76,15 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [pair-gate](pair-gate.md) | The count gate for pairs of variables |
 | [performance-of-first-release](performance-of-first-release.md) | Performance of the first release |
 | [pinned-plan](pinned-plan.md) | The pinned plan in the coordinator |
-| [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [planned-search](planned-search.md) | A search under a committed plan |
 | [pooled-speed](pooled-speed.md) | The pooled search on one core |
+| [populations](populations.md) | Populations |
 | [port-443](port-443.md) | Port 443 behind a stock proxy |
 | [ported-cases](ported-cases.md) | Ports of the independent reproduction scripts |
+| [privacy-review-of-0.9.0](privacy-review-of-0.9.0.md) | Privacy review of 0.9.0 |
 | [privacy-review-of-answer-version-4](privacy-review-of-answer-version-4.md) | Privacy review of answer version 4 |
 | [promise-checker](promise-checker.md) | The promise checker |
+| [published-explanations](published-explanations.md) | Explaining a graph once, and keeping the result |
 | [query-kinds](query-kinds.md) | One object for each kind of query |
 | [reading-exports](reading-exports.md) | Reading hospital exports |
 | [record-source](record-source.md) | One interface for files and other sources |
@@ -109,12 +113,15 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [sign-in](sign-in.md) | Roles, sessions and the institution's certificate |
 | [simulator](simulator.md) | The simulator |
 | [site-differences](site-differences.md) | Describing variables, and finding a site that differs |
+| [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [site-history](site-history.md) | The steward's history |
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
+| [studies](studies.md) | Several studies on one cluster |
 | [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Review of the test changes of release 0.8.0 |
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
+| [unmodelled-terms](unmodelled-terms.md) | Wrong answers from terms that a family lacks |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
 | [whole-studies](whole-studies.md) | The family method on whole studies |

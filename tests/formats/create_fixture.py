@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
+from fedcausal.effects.fit_messages import EffectRequest, FitRequest
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.local_search import LocalSearch
@@ -19,6 +20,7 @@ from fedcausal.simulation.local_study import open_study
 from tests.support.system_studies import create_study, run_fedcausal
 
 SEED = 1
+FITTED_EFFECT = EffectRequest("lab_2", "condition_5", ("age",))
 # The log stores the addresses. These are outside the range that other tests draw their ports from.
 ADDRESSES = [ReplicaAddress("127.0.0.1", port, port + 1) for port in (9441, 9443, 9445)]
 
@@ -29,6 +31,7 @@ def write_fixture(directory):
     with LocalCluster(directory / "cluster", study, SEED) as cluster, LocalSearch(cluster) as search:
         search.submit(SearchSettings())
         search.wait_for_graph(lambda status: None)
+        search.run_fits(FitRequest((FITTED_EFFECT,)), lambda status: None)
         search.download_results(directory / "results")
         run_fedcausal("cluster", "backup", directory / "backup", "-c", cluster.get_credential_path("admin"))
     shutil.rmtree(directory / "cluster" / "logs")
