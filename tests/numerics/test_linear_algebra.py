@@ -58,7 +58,7 @@ def test_eigenvectors_are_orthonormal_also_for_repeated_eigenvalues(size, rank):
     np.testing.assert_allclose(values, np.linalg.eigvalsh(matrix), atol=1e-11)
     np.testing.assert_allclose(vectors.T @ vectors, np.eye(size), atol=1e-12)
     np.testing.assert_allclose(matrix @ vectors, vectors * values, atol=1e-11)
-    negative_values, negative_vectors = decompose_symmetric(matrix, 0.0)
+    negative_values, negative_vectors = decompose_symmetric(matrix, lambda own: int((own < 0).sum()))
     assert np.array_equal(negative_values, values[values < 0])
     assert np.array_equal(negative_vectors, vectors[:, values < 0])
 

@@ -4,9 +4,10 @@ import copy
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
 from functools import cached_property
-from itertools import compress, repeat
+from itertools import compress
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.independence.added_cohorts import find_contradicted_records, find_export_strata
 from fedcausal.independence.decided_tests import DecidedTests
@@ -15,7 +16,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.engine import FamilyEngine, LoadedRounds
 from fedcausal.independence.kernel.batch import BatchRunner
 from fedcausal.independence.moment.annotation import annotate_records
-from fedcausal.independence.moment.covariances import Indices
+from fedcausal.independence.moment.covariances import Covariances, Indices
 from fedcausal.independence.moment.moments import (
     ABSENT,
     Moments,
@@ -23,10 +24,10 @@ from fedcausal.independence.moment.moments import (
     count_slots,
     read_covariances,
 )
-from fedcausal.independence.moment.polynomials import PolynomialCells, PolynomialPool, read_polynomial_cells
+from fedcausal.independence.moment.polynomials import PolynomialPool
 from fedcausal.independence.moment.profiles import LearnedShapes, learn_shapes
 from fedcausal.independence.moment.shapes import extend_target_slots, find_irregular_effects
-from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments
+from fedcausal.independence.moment.subgroup_tests import list_subgroups, restrict_moments, select_variables
 from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
 from fedcausal.independence.omitted_sites import flag_underpowered_tests
@@ -46,11 +47,16 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import Method, TestBatch
 from fedcausal.queries.profile.answer import decode_profiles
+from fedcausal.runtime.bounded_map import map_bounded
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkSafeThreadPool
 
 # The tests that one thread annotates.
 _MIN_CHUNK_SIZE = 2000
+# Of the pairs of variables in all strata of a subgroup's runner, at about 30 bytes each.
+_MAX_COPIED_PAIR_COUNT = 15_000_000
+# Of the Gram matrices that are converted at once. A conversion takes about 40 bytes for each entry.
+_MAX_ENTRY_COUNT = 30_000_000
 
 
 class TestEngine:
@@ -78,17 +84,26 @@ class TestEngine:
         answers, dictionary = source.get_answers(keys), roster.dictionary
         self.marginal_answers = answers[::2]
 
-        def build_stratum(index: int) -> tuple[Moments, PolynomialCells]:
-            cohort, (marginal_answer, answer) = self.strata[index].cohort, answers[2 * index : 2 * index + 2]
+        # Each Gram matrix is freed once it is converted.
+        moment_answers = dict(enumerate(answers[1::2]))
+        del answers
+
+        def build_stratum(index: int) -> tuple[Moments, Covariances]:
+            cohort, answer = self.strata[index].cohort, moment_answers.pop(index)
             covariances = read_covariances(dictionary, cohort, answer)
-            cells = read_polynomial_cells(dictionary, cohort, covariances)
-            return build_moments(dictionary, cohort, marginal_answer, answer, covariances), cells
+            return build_moments(
+                dictionary, cohort, self.marginal_answers[index], answer, covariances
+            ), covariances
 
         self.moments: list[Moments] = []
         polynomials = PolynomialPool(dictionary)
-        for moments, cells in self.pool.map(build_stratum, range(len(self.strata))):
+        entry_count = max((len(item["gram"]) for item in moment_answers.values()), default=1)
+        results = map_bounded(
+            self.pool, build_stratum, range(len(self.strata)), 1 + _MAX_ENTRY_COUNT // entry_count
+        )
+        for stratum, (moments, covariances) in zip(self.strata, results, strict=True):
             self.moments.append(moments)
-            polynomials.add_cells(cells)
+            polynomials.add_stratum(stratum.cohort, covariances)
         self.square_correlations = polynomials.measure_square_correlations()
         is_periodic = polynomials.find_periodic_effects()
         self.is_irregular = find_irregular_effects(dictionary, self.moments) | is_periodic
@@ -230,9 +245,23 @@ class TestEngine:
         for selector, is_member in self._subgroups:
             if len(rows := np.flatnonzero(is_member[batch.x] & is_member[batch.y])):
                 is_remaining[rows] = False
-                strata = list(self.pool.map(restrict_moments, self.moments, repeat(is_member)))
-                yield rows, replace(self._runner, strata=strata, selector=selector)
+                yield from self._restrict_runner(batch, rows, selector, is_member)
         yield np.flatnonzero(is_remaining), self._runner
+
+    def _restrict_runner(
+        self, batch: TestBatch, rows: Indices, selector: int, is_member: NDArray[np.bool_]
+    ) -> Iterator[tuple[Indices, BatchRunner]]:
+        """A runner has a copy of each stratum, with only the variables of its tests."""
+        # The last entry is for NO_VARIABLE.
+        is_used = np.arange(len(is_member) + 1) == selector
+        for column in batch.select_rows(rows).get_columns():
+            is_used[column] = True
+        if len(rows) > 1 and len(self.moments) * int(is_used.sum()) ** 2 > _MAX_COPIED_PAIR_COUNT:
+            for half in np.array_split(rows, 2):
+                yield from self._restrict_runner(batch, half, selector, is_member)
+            return
+        strata = [restrict_moments(select_variables(item, is_used[:-1]), is_member) for item in self.moments]
+        yield rows, replace(self._runner, strata=strata, selector=selector)
 
     def _apply_derivations(self, batch: TestBatch, records: Records) -> None:
         """Given its declared inputs a derived variable is constant, so its effect is exactly 0."""

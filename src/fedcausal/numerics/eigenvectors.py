@@ -5,32 +5,66 @@ Computations, section 8.3). Its transformations are recorded, and applied only t
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import borrow_arrays, compile_kernel
-from fedcausal.numerics.linear_algebra import multiply
-from fedcausal.numerics.matrices import Matrix
+from fedcausal.numerics.linear_algebra import compute_norm, multiply
+from fedcausal.numerics.matrices import Matrix, compute_whitening
 from fedcausal.numerics.row_operations import subtract_rows
 
 # For each eigenvalue. The iteration converges cubically, and usually takes two.
 _MAX_ITERATION_COUNT = 60
 _EPSILON = 2.0**-52
+# A direction at a smaller angle to the others adds nothing to a subspace.
+_MIN_SQUARED_SINE = 1e-8
 
 
-def decompose_symmetric(matrix: Matrix, upper_limit: float = math.inf) -> tuple[Matrix, Matrix]:
-    """Return the ascending eigenvalues under `upper_limit`, and their eigenvectors as columns."""
+def decompose_symmetric(
+    matrix: Matrix, count_vectors: Callable[[Matrix], int] = len
+) -> tuple[Matrix, Matrix]:
+    """Return the lowest eigenvalues in ascending order, and their eigenvectors as columns.
+
+    `count_vectors` returns their number, given all eigenvalues.
+    """
     reflectors, size = np.array(matrix, np.float64, order="C"), len(matrix)
     diagonal, off_diagonal = np.zeros((2, size))
     _tridiagonalize(reflectors, diagonal, off_diagonal)
     rows, rotations = _diagonalize(diagonal, off_diagonal)
-    indices = np.argsort(diagonal, kind="stable")[: np.count_nonzero(diagonal < upper_limit)]
+    indices = np.argsort(diagonal, kind="stable")[: count_vectors(diagonal)]
     vectors = np.zeros((size, len(indices)))
     vectors[indices, np.arange(len(indices))] = 1
     if len(indices):
         _transform_vectors(reflectors, rows, rotations, vectors)
     return diagonal[indices], vectors
+
+
+def refine_subspace(
+    matrix: Matrix, basis: Matrix, count_vectors: Callable[[Matrix], int]
+) -> tuple[Matrix, Matrix, Matrix]:
+    """Approximate `decompose_symmetric` by one step of LOBPCG (Knyazev, SIAM J. Sci. Comput. 2001).
+
+    The first half of the rows of `basis` has orthonormal approximations of the eigenvectors, and the second
+    half has their previous steps. Also return the basis of the next step.
+    """
+    vectors, steps = np.split(basis, 2)
+    products = multiply(vectors, matrix)
+    others = np.vstack([products, steps])
+    # The second pass removes the rounding errors of the first, and the rows that depend on earlier ones.
+    for min_norm in (1e-9, 0.5):
+        others = others - multiply(multiply(others, vectors.T), vectors)
+        norms = compute_norm(others, axis=1)
+        others = others[norms > min_norm] / norms[norms > min_norm, None]
+        whitening = compute_whitening(multiply(others, others.T), _MIN_SQUARED_SINE)
+        others = multiply(whitening, others)[whitening.diagonal() ** 2 * _MIN_SQUARED_SINE < 0.5]
+    span = np.vstack([vectors, others])
+    projected = multiply(np.vstack([products, multiply(others, matrix)]), span.T)
+    eigenvalues, weights = decompose_symmetric((projected + projected.T) / 2, count_vectors)
+    steps = multiply(weights[len(vectors) :].T, others)
+    vectors = multiply(weights[: len(vectors)].T, vectors) + steps
+    return eigenvalues, vectors.T, np.vstack([vectors, steps])
 
 
 def compute_principal_axes(matrix: Matrix) -> tuple[Matrix, Matrix]:

@@ -21,6 +21,8 @@ from fedcausal.runtime.cores import count_usable_cores
 # ones leave the cache.
 _MIN_CHUNK_WORK, _MAX_CHUNK_WORK = 2048, 32768
 _CHUNKS_PER_CORE = 4
+# Of one chunk in all strata, at up to 24 bytes each.
+_MAX_CELL_COUNT = 1_500_000
 
 
 @dataclass(frozen=True)
@@ -45,7 +47,8 @@ class BatchRunner:
         slot_counts = np.append(self.slot_counts.primary, 0).astype(np.int16)[batch.z[first_rows]]
         work[first_rows] += slot_counts.sum(axis=1) ** 2 // 16
         chunk_work = work.sum() // (_CHUNKS_PER_CORE * count_usable_cores())
-        chunk_indices = np.cumsum(work) // np.clip(chunk_work, _MIN_CHUNK_WORK, _MAX_CHUNK_WORK)
+        max_work = min(_MAX_CHUNK_WORK, _MAX_CELL_COUNT // max(len(self.strata), 1))
+        chunk_indices = np.cumsum(work) // max(min(chunk_work, max_work), _MIN_CHUNK_WORK)
         bounds = np.flatnonzero(np.diff(chunk_indices, prepend=-1, append=-1))
         records = np.zeros(len(batch), RECORD_DTYPE)
 

@@ -1,9 +1,24 @@
-"""Estimates from the counts of pairs how many records have all of several variables."""
+"""Counts the records that have both variables of a pair, and estimates those that have all of a set."""
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.independence.moment.covariances import Floats
+from fedcausal.independence.moment.moments import ABSENT, Moments
 from fedcausal.numerics.compilation import compile_kernel
+
+
+@compile_kernel
+def count_pairs(
+    moments: Moments, counts: NDArray[np.float32], applicable_counts: Floats, shift_sums: Floats
+) -> None:
+    """Fill `counts` by dictionary index. Add them to the sums, times each pair's share and shift."""
+    for first, a in enumerate(moments.positions):
+        for second, b in enumerate(moments.positions):
+            if a != ABSENT and b != ABSENT and moments.inverse_counts[a, b] > 0:
+                count = counts[first, second] = np.float32(1) / moments.inverse_counts[a, b]
+                applicable_counts[first, second] += count * moments.pair_shares[a, b]
+                shift_sums[first, second] += count * moments.pair_shifts[a, b]
 
 
 @compile_kernel

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.parameters import CREDIBLE_Z, MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.compilation import borrow_arrays, compile_subroutine
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import MISSING_MASK, NO_MASK
@@ -43,11 +44,23 @@ class Covariances(NamedTuple):
     def select_features(self, features: Indices) -> "Covariances":
         return self._replace(
             starts=np.searchsorted(features, self.starts),
-            matrix=self.matrix.take(features, axis=0).take(features, axis=1),
+            matrix=select_cells(self.matrix, features),
             slots=self.slots[features],
             noise_gains=self.noise_gains[features],
             mean_shifts=self.mean_shifts[:, features],
         )
+
+
+class _Products(NamedTuple):
+    """What the covariances of the released features are computed from. Their matrix is never stored."""
+
+    gram: NDArray[np.float32]
+    # For each feature: its column of `gram`, and its variable.
+    columns: Indices
+    owners: Indices
+    # Shape (variable, variable), and (feature, variable).
+    inverse_counts: Floats
+    means: Floats
 
 
 def convert_gram(answer: Arrays, is_categorical: NDArray[np.bool_], min_record_count: int) -> Covariances:
@@ -81,44 +94,72 @@ def convert_gram(answer: Arrays, is_categorical: NDArray[np.bool_], min_record_c
     sums[features, owners] = read_gram(columns, intercept)[:, 0]
     inverse_counts = (pair_counts > 0) / np.maximum(pair_counts, 1)
     means = sums * inverse_counts[owners]
-    matrix = _center_products(gram, columns, owners, inverse_counts, means)
+    products = _Products(gram, columns, owners, inverse_counts, means)
     own_means, noises = means[features, owners], deviation * inverse_counts.diagonal()
-    transform, noise_gains = _orthonormalize(matrix, starts, own_means, noises, is_categorical)
+    transform, noise_gains = _orthonormalize(products, starts, own_means, noises, is_categorical)
     kept = np.flatnonzero(noise_gains)
-
-    def transform_rows(rows: Floats) -> Floats:
-        return _transform_rows(transform, kept, starts[owners], np.ascontiguousarray(rows))
-
-    matrix = np.tril(transform_rows(transform_rows(matrix).T).astype(np.float32))
     shifts = (means - own_means[:, None]) * (pair_counts[owners] > 0) * (mask_kinds != NO_MASK)
     return Covariances(
         starts=np.searchsorted(kept, starts),
-        matrix=matrix + np.tril(matrix, -1).T,
+        matrix=_transform_products(products, transform, kept, starts),
         slots=answer["slots"][kept].astype(np.int64),
         noise_gains=noise_gains[kept],
         pair_counts=pair_counts,
-        mean_shifts=transform_rows(shifts).T,
+        mean_shifts=_transform_rows(transform, kept, starts[owners], np.ascontiguousarray(shifts)).T,
         record_count=float(gram[0]),
         noise_deviation=deviation,
     )
 
 
 @compile_cached()
-def _center_products(
-    gram: NDArray[np.float32], columns: Indices, owners: Indices, inverse_counts: Floats, means: Floats
-) -> Floats:
-    matrix = np.empty((len(columns), len(columns)))
-    for i in range(len(columns)):
-        row = gram[columns[i] * (columns[i] + 1) // 2 :]
+def select_cells(matrix: NDArray[np.float32], indices: Indices) -> NDArray[np.float32]:
+    """Return `matrix[np.ix_(indices, indices)]`."""
+    cells = np.empty((len(indices), len(indices)), np.float32)
+    for row in range(len(indices)):
+        source = matrix[indices[row]]
+        for column in range(len(indices)):
+            cells[row, column] = source[indices[column]]
+    return cells
+
+
+@compile_subroutine
+def _center_product(products: _Products, row: int, column: int) -> float:
+    gram, columns, owners, inverse_counts, means = products
+    i, j = max(row, column), min(row, column)
+    product = gram[columns[i] * (columns[i] + 1) // 2 + columns[j]] * inverse_counts[owners[i], owners[j]]
+    return product - means[i, owners[j]] * means[j, owners[i]]
+
+
+@compile_cached()
+def _transform_products(
+    products: _Products, transform: Floats, kept: Indices, starts: Indices
+) -> NDArray[np.float32]:
+    """Return the covariances of the `kept` features, from the rows of one variable at a time."""
+    products, transform = borrow_arrays((products, transform))
+    owners, matrix = products.owners, np.empty((len(kept), len(kept)), np.float32)
+    rows, combined, centered_stop = np.empty((transform.shape[1], len(owners))), np.empty(len(owners)), 0
+    for i in range(len(kept)):
+        feature, start, stop = kept[i], starts[owners[kept[i]]], starts[owners[kept[i]] + 1]
+        for source in range(max(start, centered_stop), feature + 1):
+            for column in range(stop):
+                rows[source - start, column] = _center_product(products, source, column)
+        centered_stop = feature + 1
+        for column in range(stop):
+            combined[column] = 0.0
+        for rank in range(feature + 1 - start):
+            for column in range(stop):
+                combined[column] += transform[feature, rank] * rows[rank, column]
         for j in range(i + 1):
-            product = row[columns[j]] * inverse_counts[owners[i], owners[j]]
-            matrix[i, j] = matrix[j, i] = product - means[i, owners[j]] * means[j, owners[i]]
+            first, value = starts[owners[kept[j]]], 0.0
+            for source in range(first, kept[j] + 1):
+                value += transform[kept[j], source - first] * combined[source]
+            matrix[i, j] = matrix[j, i] = value
     return matrix
 
 
 @compile_cached(error_model="numpy")
 def _orthonormalize(
-    matrix: Floats, starts: Indices, means: Floats, noises: Floats, is_categorical: NDArray[np.bool_]
+    products: _Products, starts: Indices, means: Floats, noises: Floats, is_categorical: NDArray[np.bool_]
 ) -> tuple[Floats, Floats]:
     """Apply Gram-Schmidt to each variable's features.
 
@@ -128,16 +169,19 @@ def _orthonormalize(
     width = 1
     for variable in range(len(noises)):
         width = max(width, starts[variable + 1] - starts[variable])
-    transform, noise_gains = np.zeros((len(matrix), width)), np.zeros(len(matrix))
+    transform, noise_gains = np.zeros((len(means), width)), np.zeros(len(means))
     for variable in range(len(noises)):
         start = starts[variable]
         for rank in range(starts[variable + 1] - start):
             feature, row = start + rank, transform[start + rank]
-            row[rank], variance = 1.0, matrix[feature, feature]
+            variance = own_variance = _center_product(products, feature, feature)
+            row[rank] = 1.0
             for previous in range(start, feature):
                 projection = 0.0
                 for index in range(rank):
-                    projection += transform[previous, index] * matrix[feature, start + index]
+                    projection += transform[previous, index] * _center_product(
+                        products, feature, start + index
+                    )
                 for index in range(rank):
                     row[index] -= projection * transform[previous, index]
                 variance -= projection * projection
@@ -150,7 +194,7 @@ def _orthonormalize(
             # A polynomial of high degree adds little to the fit, so it must be further above its noise.
             degree = 1 if is_categorical[variable] else min(max(rank, 1), 4)
             noise = degree * DIAGONAL_NOISE_RATIO * noises[variable] * energy
-            rounding = max(MIN_RESIDUAL_VARIANCE * matrix[feature, feature], 1e-6 * mean * mean, 1e-12)
+            rounding = max(MIN_RESIDUAL_VARIANCE * own_variance, 1e-6 * mean * mean, 1e-12)
             is_kept = variance > max(CREDIBLE_Z * noise, rounding)
             for index in range(rank + 1):
                 row[index] = row[index] / math.sqrt(variance) if is_kept else 0.0

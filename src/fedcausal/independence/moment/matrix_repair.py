@@ -8,13 +8,18 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
-from fedcausal.numerics.eigenvectors import decompose_symmetric
+from fedcausal.numerics.eigenvectors import decompose_symmetric, refine_subspace
 from fedcausal.numerics.linear_algebra import multiply
 
 _ITERATION_COUNT = 40
 _MIN_EIGENVALUE = MIN_RESIDUAL_VARIANCE / 2
 # The penalty parameter of the iteration, relative to the weight of an entry with the median error.
 _PENALTY = 0.2
+# Between the first and the last iteration, a larger matrix only refines its lowest eigenvectors.
+_MAX_EXACT_SIZE = 256
+# That subspace has this many times the vectors under _MIN_EIGENVALUE, plus this number. It is refined only
+# while it has under this share of the dimensions, because a refinement decomposes three times as many.
+_SUBSPACE_RATIO, _SPARE_VECTOR_COUNT, _MAX_SUBSPACE_SHARE = 1.3, 8, 0.25
 
 
 def repair_matrix(matrix: Floats, errors: Floats) -> Floats:
@@ -26,13 +31,30 @@ def repair_matrix(matrix: Floats, errors: Floats) -> Floats:
     is_measured = (errors > 0) & (errors < np.inf)
     median = np.median(errors[is_measured]) if is_measured.any() else 1.0
     weights = (median / np.maximum(errors, median / 3)) ** 2
-    repaired, multipliers = matrix, np.zeros_like(matrix)
+    constants, shares = weights * matrix, weights + _PENALTY
+    repaired, multipliers, basis = matrix, np.zeros_like(matrix), np.zeros((0, len(matrix)))
     for iteration in range(_ITERATION_COUNT):
-        target = (weights * matrix + _PENALTY * (repaired - multipliers)) / (weights + _PENALTY) + multipliers
-        eigenvalues, vectors = decompose_symmetric(target, _MIN_EIGENVALUE)
-        scaled = vectors * np.sqrt(_MIN_EIGENVALUE - eigenvalues)
-        multipliers = -multiply(scaled, scaled.T)
+        target = (constants + _PENALTY * (repaired - multipliers)) / shares + multipliers
+        is_large = len(matrix) > _MAX_EXACT_SIZE and iteration < _ITERATION_COUNT - 1
+        if is_large and 0 < len(basis) < 2 * _MAX_SUBSPACE_SHARE * len(matrix):
+            eigenvalues, vectors, basis = refine_subspace(target, basis, _count_vectors)
+        else:
+            eigenvalues, vectors = decompose_symmetric(
+                target, _count_vectors if is_large else _count_deficient
+            )
+            basis = np.vstack([vectors.T, np.zeros(vectors.T.shape)])
+        count = _count_deficient(eigenvalues)
+        scaled = vectors[:, :count] * np.sqrt(_MIN_EIGENVALUE - eigenvalues[:count])
+        multipliers = multiply(scaled, -scaled.T)
         repaired = target - multipliers
-        if not iteration and not len(eigenvalues):
+        if not iteration and not count:
             break
     return repaired
+
+
+def _count_deficient(eigenvalues: Floats) -> int:
+    return int(np.count_nonzero(eigenvalues < _MIN_EIGENVALUE))
+
+
+def _count_vectors(eigenvalues: Floats) -> int:
+    return int(_SUBSPACE_RATIO * _count_deficient(eigenvalues)) + _SPARE_VECTOR_COUNT

@@ -9,60 +9,68 @@ from fedcausal.independence.moment.covariances import Covariances, Floats, Indic
 from fedcausal.independence.moment.moments import MAX_TARGET_DEGREE
 from fedcausal.independence.moment.shapes import find_truncated_bases
 from fedcausal.independence.parameters import CREDIBLE_Z, MIN_IRREGULAR_RATIO, MIN_PROPOSED_EFFECT, NOTABLE_Z
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import MAX_BASIS_SIZE
 
 
-class PolynomialCells(NamedTuple):
-    """One stratum's cells. The first axis has the correlation times its precision, then the precision."""
-
-    # Flat indices into the pool's shape.
-    indices: Indices
-    values: NDArray[np.float32]
-
-
-def _get_pool_shape(dictionary: Dictionary) -> tuple[int, int, int]:
-    """A variable, its slot, and another's first feature. A further slot pairs the two quadratics instead."""
-    return len(dictionary.names), MAX_BASIS_SIZE + 1, len(dictionary.names)
+class _Features(NamedTuple):
+    matrix: NDArray[np.float32]
+    # For each feature: its variable's position in the cohort and index in the dictionary, and its noise gain.
+    owners: Indices
+    variables: Indices
+    gains: Floats
+    inverse_counts: Floats
 
 
-def read_polynomial_cells(
-    dictionary: Dictionary, cohort: Cohort, covariances: Covariances
-) -> PolynomialCells:
-    owners, slots, gains = covariances.owners, covariances.slots, covariances.noise_gains
-    variables = np.array([dictionary.get_index(name) for name in cohort.variable_names], np.int64)[owners]
-    is_polynomial = np.array([item.type != "categorical" for item in dictionary.variables])[variables]
-    inverse_counts = (covariances.pair_counts > 0) / np.maximum(covariances.pair_counts, 1)
-    np.fill_diagonal(inverse_counts, 0)
-
-    def read_cells(
-        rows: Indices, row_slots: Indices, columns: Indices
-    ) -> tuple[Indices, NDArray[np.float32]]:
-        inverses = inverse_counts[np.ix_(owners[rows], owners[columns])]
-        noises = np.outer(gains[rows], gains[columns]) * (covariances.noise_deviation * inverses) ** 2
-        precisions = (inverses > 0) / np.maximum(inverses + noises, 1e-30)
-        values = np.array([precisions * covariances.matrix[np.ix_(rows, columns)], precisions], np.float32)
-        cells = variables[rows, None], row_slots[:, None], variables[columns]
-        return (np.ravel_multi_index(cells, _get_pool_shape(dictionary)).ravel(), values.reshape(2, -1))
-
-    rows, squares = (
-        np.flatnonzero(find_truncated_bases(dictionary)[variables]),
-        np.flatnonzero(is_polynomial & (slots == 1)),
-    )
-    first = read_cells(rows, slots[rows], np.flatnonzero(slots == 0))
-    second = read_cells(squares, np.full_like(squares, MAX_BASIS_SIZE), squares)
-    return PolynomialCells(np.append(first[0], second[0]), np.hstack([first[1], second[1]]))
+@compile_kernel
+def _add_cells(
+    features: _Features,
+    deviation: float,
+    rows: Indices,
+    slots: Indices,
+    columns: Indices,
+    sums: Floats,
+    precisions: Floats,
+) -> None:
+    """Add each correlation times its precision to `sums`, and its precision to `precisions`."""
+    matrix, owners, variables, gains, inverse_counts = features
+    for row in rows:
+        for column in columns:
+            inverse = inverse_counts[owners[row], owners[column]]
+            noise = gains[row] * gains[column] * ((deviation * inverse) * (deviation * inverse))
+            precision, cell = (
+                (inverse > 0) / max(inverse + noise, 1e-30),
+                (variables[row], slots[row], variables[column]),
+            )
+            sums[cell] += np.float32(precision * matrix[row, column])
+            precisions[cell] += np.float32(precision)
 
 
 class PolynomialPool:
     def __init__(self, dictionary: Dictionary) -> None:
+        self._dictionary, size = dictionary, len(dictionary.names)
         self._derived = [dictionary.get_index(item.name) for item in dictionary.derivations]
-        self._sums, self._precisions = np.zeros((2, *_get_pool_shape(dictionary)))
+        self._is_truncated = find_truncated_bases(dictionary)
+        self._is_polynomial = np.array([item.type != "categorical" for item in dictionary.variables])
+        # A variable, its slot, and another's first feature. A further slot pairs the two quadratics instead.
+        self._sums, self._precisions = np.zeros((2, size, MAX_BASIS_SIZE + 1, size))
 
-    def add_cells(self, cells: PolynomialCells) -> None:
-        self._sums.reshape(-1)[cells.indices] += cells.values[0]
-        self._precisions.reshape(-1)[cells.indices] += cells.values[1]
+    def add_stratum(self, cohort: Cohort, covariances: Covariances) -> None:
+        owners, slots = covariances.owners, covariances.slots
+        variables = np.array(list(map(self._dictionary.get_index, cohort.variable_names)), np.int64)[owners]
+        inverse_counts = (covariances.pair_counts > 0) / np.maximum(covariances.pair_counts, 1)
+        np.fill_diagonal(inverse_counts, 0)
+        features = _Features(covariances.matrix, owners, variables, covariances.noise_gains, inverse_counts)
+        squares = np.flatnonzero(self._is_polynomial[variables] & (slots == 1))
+        for rows, row_slots, columns in (
+            (np.flatnonzero(self._is_truncated[variables]), slots, np.flatnonzero(slots == 0)),
+            (squares, np.full_like(slots, MAX_BASIS_SIZE), squares),
+        ):
+            _add_cells(
+                features, covariances.noise_deviation, rows, row_slots, columns, self._sums, self._precisions
+            )
 
     def find_periodic_effects(self) -> NDArray[np.bool_]:
         """Return [a, b]: the effect of a on b is spread over all degrees, as that of many periods is."""

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.moments import ABSENT, MAX_TARGET_DEGREE, Moments, SlotCounts
 from fedcausal.independence.parameters import (
     CREDIBLE_Z,
@@ -12,6 +13,7 @@ from fedcausal.independence.parameters import (
     MIN_IRREGULAR_RATIO,
     MIN_PROPOSED_EFFECT,
 )
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.queries.features import MAX_BASIS_SIZE
 
@@ -33,20 +35,7 @@ def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) ->
     sums, precisions = np.zeros((2, size, MAX_BASIS_SIZE, size))
     has_polynomials = find_truncated_bases(dictionary)
     for moments in strata:
-        held = np.flatnonzero(moments.positions != ABSENT)
-        firsts = moments.starts[moments.positions[held]]
-        for variable in held[has_polynomials[held]].tolist():
-            position = moments.positions[variable]
-            features = np.arange(*moments.starts[position : position + 2])
-            if len(features) > MAX_TARGET_DEGREE:
-                pairs = position, moments.positions[held]
-                inverse_counts = moments.inverse_counts[pairs].astype(np.float64)
-                gains = np.outer(moments.noise_gains[features], moments.noise_gains[firsts])
-                variances = inverse_counts + gains * moments.pair_noises[pairs] ** 2
-                weights = (inverse_counts > 0) / np.maximum(variances, 1e-30)
-                cells = variable, moments.slots[features][:, None], held
-                sums[cells] += weights * moments.matrix[np.ix_(features, firsts)]
-                precisions[cells] += weights
+        _add_correlations(moments, has_polynomials, sums, precisions)
     squares = (sums / np.maximum(precisions, 1e-30)) ** 2
     totals = np.cumsum(squares * (squares * precisions > CREDIBLE_Z**2), axis=1)
     low = totals[:, MAX_TARGET_DEGREE - 1]
@@ -58,6 +47,30 @@ def find_irregular_effects(dictionary: Dictionary, strata: Sequence[Moments]) ->
     # The noise decides how many degrees a site keeps, and the first few show little of a season.
     is_evident |= (high > MIN_DOMINANT_RATIO * low) & (high > (MIN_PROPOSED_EFFECT / 2) ** 2)
     return (is_irregular | is_large) & is_evident.any(axis=1, keepdims=True)
+
+
+@compile_kernel
+def _add_correlations(
+    moments: Moments, has_polynomials: NDArray[np.bool_], sums: Floats, precisions: Floats
+) -> None:
+    """Add the stratum's correlations with all first features, if it keeps a variable's high degrees."""
+    positions, starts, gains = moments.positions, moments.starts, moments.noise_gains
+    for variable, a in enumerate(positions):
+        if a == ABSENT or not has_polynomials[variable] or starts[a + 1] - starts[a] <= MAX_TARGET_DEGREE:
+            continue
+        for feature in range(starts[a], starts[a + 1]):
+            for other, b in enumerate(positions):
+                if b != ABSENT and moments.inverse_counts[a, b] > 0:
+                    noise = (
+                        gains[feature]
+                        * gains[starts[b]]
+                        * (moments.pair_noises[a, b] * moments.pair_noises[a, b])
+                    )
+                    weight = 1 / max(moments.inverse_counts[a, b] + noise, 1e-30)
+                    sums[variable, moments.slots[feature], other] += (
+                        weight * moments.matrix[feature, starts[b]]
+                    )
+                    precisions[variable, moments.slots[feature], other] += weight
 
 
 def extend_target_slots(slot_counts: SlotCounts, is_irregular: NDArray[np.bool_]) -> SlotCounts:

@@ -9,7 +9,7 @@ from graphlib import TopologicalSorter
 
 import numpy as np
 
-from fedcausal.independence.moment.covariances import Covariances, Floats
+from fedcausal.independence.moment.covariances import Covariances, Floats, select_cells
 from fedcausal.protocol.dictionary import Subgroup, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.marginal.answer import decode_marginals
@@ -61,7 +61,7 @@ def extend_subgroups(covariances: Covariances, shares: Floats) -> Covariances:
     pair_shares = measure_pair_shares(covariances, shares)
     factors = (pair_shares / np.sqrt(np.outer(shares, shares))).astype(np.float32)
     return covariances._replace(
-        matrix=covariances.matrix * factors[np.ix_(owners, owners)],
+        matrix=covariances.matrix * select_cells(factors, owners),
         noise_gains=covariances.noise_gains / shares[owners],
         pair_counts=np.minimum(counts / pair_shares, np.maximum(counts, covariances.record_count)),
         mean_shifts=covariances.mean_shifts * np.sqrt(np.outer(shares, shares[owners])),

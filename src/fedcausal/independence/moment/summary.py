@@ -13,10 +13,9 @@ from numpy.typing import NDArray
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.moment.bases import TESTED_DEGREE, Basis, add_outcome_scale, build_basis
-from fedcausal.independence.moment.complete_cases import count_complete_cases
+from fedcausal.independence.moment.complete_cases import count_complete_cases, count_pairs
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
-from fedcausal.independence.moment.moments import ABSENT
 from fedcausal.independence.moment.omitted_shares import pool_omitted_shares
 from fedcausal.independence.moment.pooling import CorrelationPool
 from fedcausal.independence.moment.profiles import LearnedShapes
@@ -252,12 +251,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
     )
     shift_sums, marginals = np.zeros((size, size)), [list[Marginal]() for _ in range(size)]
     for index, moments in enumerate(engine.moments):
-        held = np.flatnonzero(moments.positions != ABSENT)
-        cells = np.ix_(moments.positions[held], moments.positions[held])
-        counts = (moments.inverse_counts[cells] > 0) / np.maximum(moments.inverse_counts[cells], 1e-30)
-        pair_counts[index][np.ix_(held, held)] = counts
-        applicable_counts[np.ix_(held, held)] += counts * moments.pair_shares[cells]
-        shift_sums[np.ix_(held, held)] += counts * moments.pair_shifts[cells]
+        count_pairs(moments, pair_counts[index], applicable_counts, shift_sums)
         for variable, marginal in read_marginals(engine, index).items():
             level_counts[variable] += marginal.level_counts
             marginals[variable].append(marginal)
