@@ -35,6 +35,8 @@ class SearchInputs:
     pool: Executor | None = None
     # By the index of a regression of `designs`: see `FamilyFit.term_effects`.
     get_term_effects: Callable[[int], Mapping[Term, float]] = lambda _: {}
+    # Computes and keeps the notes that every graph states.
+    load_notes: Callable[[], object] = tuple
 
     @property
     def is_usable(self) -> NDArray[np.bool_]:
@@ -52,6 +54,7 @@ def read_inputs(engine: TestEngine, get_records: Callable[[TestBatch], Records])
         get_records,
         engine.pool,
         engine.families.get_term_effects,
+        lambda: engine.notes,
     )
 
 
@@ -67,5 +70,6 @@ def load_evidence(
     tester = Tester(inputs.summary, variables, rounds, inputs.get_term_effects, rule, max_depth)
     selected = knowledge.select_variables(variables, tester.summary.dictionary)
     pinned = inputs.designs[0].orders if inputs.designs else None
-    orders = resolve_orders(tester.summary, selected, variables, pinned, inputs.pool)
+    side_tasks = (lambda: tester.summary.subgroup_matrices), inputs.load_notes
+    orders = resolve_orders(tester.summary, selected, variables, pinned, inputs.pool, side_tasks)
     return gather_evidence(tester, selected, orders)

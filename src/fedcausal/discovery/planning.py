@@ -50,11 +50,8 @@ def derive_plan_round(
     variables = np.flatnonzero(inputs.is_usable).tolist()
     if len(variables) < 2:
         return RoundContent(None, encode_design(RoundDesign([], [], None)))
-    # Every search states the notes, and the interpreter is idle while the orders are sampled.
-    notes = engine.pool.submit(lambda: engine.notes)
     rule = VerdictRule(len(dictionary.names), inputs.get_records, Thresholds())
     evidence = load_evidence(inputs, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
-    notes.result()
     indices = dict(enumerate(variables))
     planned, challenges = plan_round(evidence, is_repair=round_index > 0)
     planned += [replace(item, is_challenge=True) for item in challenges]

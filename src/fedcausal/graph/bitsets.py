@@ -60,6 +60,16 @@ def unpack_words(words: NDArray[np.uint64], column_count: int) -> NDArray[np.boo
 def compute_closure(is_edge: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return the reflexive transitive closure of a square matrix, by Warshall's algorithm."""
     is_reachable = is_edge | np.eye(len(is_edge), dtype=np.bool_)
-    for node in range(len(is_edge)):
+    # Only a node with an incoming and an outgoing edge lies within a path.
+    for node in np.flatnonzero(is_edge.any(axis=0) & is_edge.any(axis=1)).tolist():
         is_reachable[np.flatnonzero(is_reachable[:, node])] |= is_reachable[node]
     return is_reachable
+
+
+def find_ancestors(is_edge: NDArray[np.bool_], node: int) -> NDArray[np.bool_]:
+    """Return column `node` of `compute_closure`."""
+    is_reached = is_new = np.arange(len(is_edge)) == node
+    while is_new.any():
+        is_new = is_edge[:, is_new].any(axis=1) & ~is_reached
+        is_reached = is_reached | is_new
+    return np.asarray(is_reached)

@@ -1,9 +1,10 @@
 """Computes test records from a roster's answers."""
 
 import copy
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from itertools import compress
 
 import numpy as np
@@ -46,7 +47,7 @@ from fedcausal.protocol.queries import MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import Method, TestBatch
-from fedcausal.queries.profile.answer import decode_profiles
+from fedcausal.queries.profile.answer import Profile, decode_profiles
 from fedcausal.runtime.bounded_map import map_bounded
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkSafeThreadPool
@@ -224,17 +225,23 @@ class TestEngine:
     def _learn_shapes(self) -> dict[int, LearnedShapes]:
         dictionary, cohorts = self.roster.dictionary, [stratum.cohort for stratum in self.strata]
         keys = [AnswerKey(item.site_name, item.cohort.cohort_id, ProfileQuery()) for item in self.strata]
-        profiles = [
-            decode_profiles(dictionary, cohort.variable_names, arrays)
-            for cohort, arrays in zip(cohorts, self._source.get_answers(keys), strict=True)
-        ]
+        answers, owners = self._source.get_answers(keys), defaultdict[int, list[int]](list)
+        for index, (cohort, arrays) in enumerate(zip(cohorts, answers, strict=True)):
+            for owner in set(arrays["owners"].tolist()):
+                owners[dictionary.get_index(cohort.variable_names[owner])].append(index)
+
+        def decode_profile(variable: int, index: int) -> Profile:
+            return decode_profiles(dictionary, cohorts[index].variable_names, answers[index], variable)[
+                variable
+            ]
+
         derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
         learned = {
             variable: learn_shapes(
-                [item[variable] for item in profiles if variable in item],
+                list(self.pool.map(partial(decode_profile, variable), owners[variable])),
                 dictionary.names[variable] in dictionary.dates,
             )
-            for variable in sorted(set().union(*profiles) - derived)
+            for variable in sorted(owners.keys() - derived)
             if self.site_variables[:, variable].any()
         }
         return {variable: shapes for variable, shapes in learned.items() if shapes}

@@ -19,12 +19,15 @@ from fedcausal.protocol.answers import AnswerKey, SignedAnswer
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.plans import RoundContent, decode_round_content
-from fedcausal.protocol.queries import Query, compute_query_id
+from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.roster import TEST_CODE_VERSION, PlanRound, Roster
 from fedcausal.queries.registry import check_answer
 
 _DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | Reply)
 _PROGRESS_INTERVAL = 0.1
+
+# Of the answers of one call of `get_answers`.
+_MAX_KEPT_BYTE_COUNT = 200 << 20
 
 
 class TaskAbortedError(Exception):
@@ -169,20 +172,24 @@ class ReplicaAnswerSource:
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         check_test_code_version(self._roster)
-        query_ids: dict[Query, str] = {
-            query: compute_query_id(query) for query in {key.query for key in keys}
-        }
+        # The keys of a round share one query, whose hash would take as long as its id.
+        queries = {id(key.query): key.query for key in keys}
+        query_ids = {identity: compute_query_id(query) for identity, query in queries.items()}
+        names = [(key.site, key.cohort_id, query_ids[id(key.query)]) for key in keys]
         missing: dict[tuple[str, str], list[str]] = defaultdict(list)
-        for key in keys:
-            if (key.site, key.cohort_id, query_ids[key.query]) not in self._answers:
-                missing[key.site, key.cohort_id].append(query_ids[key.query])
+        for name in names:
+            if name not in self._answers:
+                missing[name[:2]].append(name[2])
         if missing:
             self._load_answers(
-                [messages.CohortQueries(*cohort, queries) for cohort, queries in missing.items()]
+                [messages.CohortQueries(*cohort, own_ids) for cohort, own_ids in missing.items()]
             )
-        return [
-            self._decode_answer(self._answers[key.site, key.cohort_id, query_ids[key.query]]) for key in keys
-        ]
+        answers = [self._decode_answer(self._answers[name]) for name in names]
+        if sum(len(self._answers[name].body) for name in names) > _MAX_KEPT_BYTE_COUNT:
+            # The engine converts such answers once. A later call reads their segments again.
+            for name in names:
+                self._answers.pop(name, None)
+        return answers
 
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
         if plan_round.content_digest not in self._contents:

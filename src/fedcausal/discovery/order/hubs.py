@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.graph.bitsets import compute_closure
+from fedcausal.graph.bitsets import compute_closure, find_ancestors
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.summary import Summary
@@ -161,7 +161,7 @@ def add_joint_causes(summary: Summary, is_parent: Flags, must_precede: Flags) ->
     """Return `must_precede`, with two independent causes before the effects that share their product."""
     must_precede = must_precede.copy()
     for causes, effects, is_tied in list_joint_causes(summary, is_parent):
-        is_later = compute_closure(must_precede)[np.ix_(effects, causes)].T
+        is_later = np.array([find_ancestors(must_precede, item)[effects] for item in causes])
         must_precede[np.ix_(causes, effects)] |= ~is_later & (not is_tied)
     return must_precede
 

@@ -1,6 +1,6 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, wait
 from dataclasses import dataclass
 from functools import cached_property, partial
@@ -20,7 +20,7 @@ from fedcausal.discovery.order.hubs import (
 from fedcausal.discovery.order.sampling import continue_chain, create_pairwise_model, sample_orders
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.order.stepwise import Model
-from fedcausal.graph.bitsets import compute_closure
+from fedcausal.graph.bitsets import compute_closure, find_ancestors
 from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.result_cache import cache_results
@@ -80,13 +80,21 @@ class Orders:
         return [frozenset(np.flatnonzero(row).tolist()) - {x, y} for row in self.is_parent[samples, children]]
 
 
-def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
-    """Sample one graph, correct the input for the cliques in it, and sample the orders."""
+def find_orders(
+    summary: Summary,
+    knowledge: IndexedKnowledge,
+    pool: Executor | None = None,
+    side_tasks: Sequence[Callable[[], object]] = (),
+) -> Orders:
+    """Sample one graph, correct the input for the cliques in it, and sample the orders.
+
+    The first chain leaves the interpreter and the other threads idle, so `side_tasks` run beside it.
+    """
     must_precede, ranks = find_precedence(summary, knowledge), _rank_variables(summary)
     map_tasks = pool.map if pool else map
-    # The tests that follow need these, and the first chain uses only one thread.
-    subgroup_matrices = pool.submit(lambda: summary.subgroup_matrices) if pool else None
-    pilot = _run_chain(_get_plain_model(summary), must_precede, ranks, _CHAIN_COUNT)[-1]
+    model = _get_plain_model(summary)
+    futures = [pool.submit(task) for task in side_tasks] if pool else []
+    pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT)[-1]
     is_parent, model = _correct_model(summary, pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
@@ -97,7 +105,7 @@ def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | 
     second = _find_consensus(summary, refined, _fit_graphs(summary, refined, pool)[1], must_precede)
     counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (first, second)]
     consensus = second if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else first
-    wait(filter(None, [subgroup_matrices]))
+    wait(futures)
     return build_orders(summary, positions, consensus, pool)
 
 
@@ -176,12 +184,13 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
         is_affected = (z_scores[1:] > parameters.DEPENDENT_Z).any(axis=0)
         is_affected |= z_scores[0] < parameters.INDEPENDENT_Z
         is_affected[variable] = False
-        must_precede[variable] |= is_affected & ~compute_closure(must_precede)[:, variable]
+        must_precede[variable] |= is_affected & ~find_ancestors(must_precede, variable)
     for variable, basis in enumerate(summary.bases):
         if basis.is_irregular:
-            is_affected = (np.abs(matrix) > parameters.DEPENDENT_Z * errors)[summary.list_rows([variable])]
-            must_precede[variable] |= (
-                is_affected[1:, starts[:-1]].any(axis=0) & ~compute_closure(must_precede)[:, variable]
+            rows = summary.list_rows([variable])
+            is_affected = np.abs(matrix[rows]) > parameters.DEPENDENT_Z * errors[rows]
+            must_precede[variable] |= is_affected[1:, starts[:-1]].any(axis=0) & ~find_ancestors(
+                must_precede, variable
             )
     return must_precede
 

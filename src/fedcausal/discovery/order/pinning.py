@@ -1,6 +1,6 @@
 """A search reuses the orders that its plan was derived from, because the plan's families fit only those."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
@@ -24,6 +24,7 @@ def resolve_orders(
     variables: Sequence[int],
     pinned: PinnedOrders | None,
     pool: Executor | None = None,
+    side_tasks: Sequence[Callable[[], object]] = (),
 ) -> Orders:
     """Restrict `pinned` to `variables`. If it lacks one, or contradicts `knowledge`, sample new orders."""
     if pinned and set(variables) <= set(pinned.consensus):
@@ -40,4 +41,4 @@ def resolve_orders(
         if not (knowledge.must_precede & ~is_earlier).any():
             ranks = positions.argsort(axis=1, kind="stable").argsort(axis=1, kind="stable").astype(np.int16)
             return build_orders(summary, ranks, columns.argsort(kind="stable").tolist(), pool)
-    return find_orders(summary, knowledge, pool)
+    return find_orders(summary, knowledge, pool, side_tasks)

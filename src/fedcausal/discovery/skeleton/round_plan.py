@@ -13,7 +13,7 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
 from fedcausal.discovery.skeleton.product_screen import select_screened_products
 from fedcausal.discovery.skeleton.reversals import needs_reversal
-from fedcausal.discovery.skeleton.term_budget import select_regressions
+from fedcausal.discovery.skeleton.term_budget import compute_term_budget, select_regressions
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
@@ -38,7 +38,7 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     }
     challenges |= _plan_reversals(evidence) if is_repair else {}
     selected = select_regressions(
-        evidence.summary, challenges | regressions, parameters.TERM_BUDGETS[is_repair]
+        evidence.summary, challenges | regressions, compute_term_budget(evidence.summary, is_repair)
     )
     return [item for item in regressions if item in selected], [
         item for item in challenges if item in selected

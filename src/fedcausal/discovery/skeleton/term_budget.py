@@ -8,6 +8,14 @@ from fedcausal.independence.family.design import Regression
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT
 
+# TERM_BUDGETS are for up to this many variables. A larger study gets as many terms for each variable.
+_BASE_VARIABLE_COUNT = 300
+
+
+def compute_term_budget(summary: Summary, is_repair: bool) -> int:
+    variable_count = max(len(summary.bases), _BASE_VARIABLE_COUNT)
+    return parameters.TERM_BUDGETS[is_repair] * variable_count // _BASE_VARIABLE_COUNT
+
 
 def select_regressions(
     summary: Summary, values: Mapping[Regression, float], term_budget: int

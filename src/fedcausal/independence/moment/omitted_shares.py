@@ -1,5 +1,6 @@
 """Measures how much of a variable its features omit, by clipping a long tail or by merging rare levels."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -10,14 +11,14 @@ from fedcausal.independence.strata import Stratum
 from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.protocol.roster import Cohort
-from fedcausal.queries.features import build_feature_maps
+from fedcausal.queries.features import build_continuous_map, estimate_skew_ratio
 from fedcausal.queries.marginal.answer import (
     LOWER_INDEX,
     MEDIAN_INDEX,
     UPPER_INDEX,
     Marginal,
     decode_marginals,
+    get_noise_scales,
 )
 
 _POINT_COUNT = 200
@@ -36,7 +37,7 @@ def pool_omitted_shares(
     for stratum, item, answer in zip(strata, moments, marginal_answers, strict=True):
         variables = list(map(dictionary.get_variable, stratum.cohort.variable_names))
         marginals = decode_marginals(variables, answer)
-        clipped_shares = measure_clipped_shares(dictionary, stratum.cohort, answer)
+        clipped_shares = _measure_clipped_shares(dictionary, marginals, answer)
         for marginal in marginals:
             index = dictionary.get_index(marginal.variable.name)
             if (position := item.positions[index]) == ABSENT:
@@ -50,31 +51,34 @@ def pool_omitted_shares(
             else:
                 # If a tied value leaves the polynomials within the noise, the shape of the tail is unknown.
                 is_unknown = stop - start == 1 and item.tail_weights[start] > 0
-                share = max(clipped_shares[index], float(is_unknown)) * _measure_tail_length(marginal) ** 2
+                share = max(clipped_shares[index], float(is_unknown))
+                share = share and share * _measure_tail_length(marginal) ** 2
             sums[index] += item.record_count * share
             counts[index] += item.record_count
     return np.asarray(sums / np.maximum(counts, 1))
 
 
-def measure_clipped_shares(dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays) -> Floats:
+def _measure_clipped_shares(
+    dictionary: Dictionary, marginals: Sequence[Marginal], marginal_answer: Arrays
+) -> Floats:
     """Return, by variable of the dictionary, the share of its linear feature's variance that is clipped.
 
     The features are constant there, so no test adjusts for the differences among those values. The share is 0
     if under 1% of the values are clipped on either side, which the bias bound allows for.
     """
-    marginals = decode_marginals(list(map(dictionary.get_variable, cohort.variable_names)), marginal_answer)
-    indices = [index for index, marginal in enumerate(marginals) if _has_long_tail(marginal)]
-    feature_maps = build_feature_maps(marginals, marginal_answer, indices)
+    count_noise = get_noise_scales(marginal_answer).noise_factor * math.sqrt(len(marginals))
     shares, probabilities = np.zeros(len(dictionary.names)), (np.arange(_POINT_COUNT) + 0.5) / _POINT_COUNT
-    for index, feature_map in zip(indices, feature_maps, strict=True):
-        marginal, grid, table = marginals[index], feature_map.grid, feature_map.table[0].astype(np.int64)
+    for marginal in filter(_has_long_tail, marginals):
+        # The share depends on neither the scale of the site's linear feature nor its other features.
+        feature_map = build_continuous_map(marginal, 1, estimate_skew_ratio(marginal, count_noise), 1.0)
+        grid, table = feature_map.grid, feature_map.table[0].astype(np.int64)
         assert grid is not None
-        limits = table[[0, grid.cell_count - 1]]
-        if np.isin(table[grid.encode_values(marginal.quantiles[[1, -2]])], limits).any():
+        is_limit = (table == table[0]) | (table == table[grid.cell_count - 1])
+        if is_limit[grid.encode_values(marginal.quantiles[[1, -2]])].any():
             codes = grid.encode_values(marginal.get_quantiles(probabilities))
             # The sums are exact integers.
             squares = (_POINT_COUNT * table[codes] - table[codes].sum()) ** 2
-            clipped = squares[np.isin(table[codes], limits) & (codes < grid.cell_count)]
+            clipped = squares[is_limit[codes] & (codes < grid.cell_count)]
             shares[dictionary.get_index(marginal.variable.name)] = clipped.sum() / max(squares.sum(), 1)
     return shares
 

@@ -17,6 +17,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.numerics.linear_algebra import multiply
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import FEATURE_UNIT
@@ -55,17 +56,24 @@ def get_cosine_basis(frequency_count: int) -> NDArray[np.int64]:
 
 
 def decode_profiles(
-    dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays
+    dictionary: Dictionary, variable_names: Sequence[str], arrays: Arrays, selected: int | None = None
 ) -> dict[int, Profile]:
-    """Return each owner's profile. Owners and columns have their indices in `dictionary`."""
-    indices, size = [dictionary.get_index(name) for name in variable_names], len(dictionary.variables)
+    """Return each owner's profile, or that of `selected`. Variables have their indices in `dictionary`."""
+    indices, size = (
+        np.fromiter(map(dictionary.get_index, variable_names), np.int64),
+        len(dictionary.variables),
+    )
     units, profiles = np.full(size, float(FEATURE_UNIT)), {}
     units[indices] = arrays["units"]
     for owner, (lower, upper), coefficients, own_shares in zip(
         arrays["owners"], arrays["ranges"], arrays["coefficients"], arrays["observed_shares"], strict=True
     ):
-        sums, shares, index = np.zeros((BIN_COUNT, size)), np.zeros(size), indices[owner]
-        sums[:, indices] = get_cosine_basis(len(coefficients)).T @ coefficients.astype(np.int64) / COSINE_UNIT
+        if selected not in (None, index := int(indices[owner])):
+            continue
+        sums, shares = np.zeros((BIN_COUNT, size)), np.zeros(size)
+        sums[:, indices] = (
+            multiply(get_cosine_basis(len(coefficients)).T, coefficients.astype(np.int64)) / COSINE_UNIT
+        )
         shares[indices] = own_shares
         centers = lower + (upper - lower) * ((np.arange(BIN_COUNT) + 0.5) / BIN_COUNT)
         noises = arrays["noise_deviation"][0] / units
