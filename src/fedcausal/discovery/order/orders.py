@@ -187,8 +187,8 @@ def find_precedence(summary: Summary, knowledge: IndexedKnowledge) -> NDArray[np
         must_precede[variable] |= is_affected & ~find_ancestors(must_precede, variable)
     for variable, basis in enumerate(summary.bases):
         if basis.is_irregular:
-            rows = summary.list_rows([variable])
-            is_affected = np.abs(matrix[rows]) > parameters.DEPENDENT_Z * errors[rows]
+            features = summary.list_rows([variable])
+            is_affected = np.abs(matrix[features]) > parameters.DEPENDENT_Z * errors[features]
             must_precede[variable] |= is_affected[1:, starts[:-1]].any(axis=0) & ~find_ancestors(
                 must_precede, variable
             )
