@@ -24,7 +24,9 @@ def flag_underpowered_tests(summary: Summary, batch: TestBatch, records: Records
     is_complete = summary.is_held.all(axis=0)
     rows = np.flatnonzero(~np.append(is_complete, True)[batch.z].all(axis=1) & (records["site_count"] > 0))
     columns = batch.select_rows(rows).get_columns()[:3]
-    effects, errors = _predict_effects(*summary.correlations, summary.pair_counts, *columns)
+    effects, errors = _predict_effects(
+        *summary.correlations, summary.pair_counts, summary.is_held.T.copy(), *columns
+    )
     is_hidden = (effects > parameters.DEPENDENT_Z * errors + records["misfit"][rows]) & (
         effects < parameters.INDEPENDENT_Z * compute_errors(records[rows])
     )
@@ -37,24 +39,28 @@ def _predict_effects(
     matrix: Floats,
     errors: Floats,
     pair_counts: NDArray[np.float32],
+    is_held: NDArray[np.bool_],
     x: NDArray[np.int16],
     y: NDArray[np.int16],
     z: NDArray[np.int16],
 ) -> Floats:
     """Return as rows the absolute pooled partial correlation of the pair's first features, and its error.
 
-    Both are 0 unless the strata that hold the set have under `_MAX_HELD_SHARE` of the pair's records.
+    `is_held` is [variable, stratum]. Both are 0 unless the strata that hold the set have under
+    `_MAX_HELD_SHARE` of the pair's records.
     """
     figures, features = np.zeros((2, len(x))), np.empty(len(matrix), np.int64)
-    swept = np.empty(matrix.shape)
+    swept, has_set = np.empty(matrix.shape), np.empty(len(pair_counts), np.bool_)
     for row in range(len(x)):
+        for stratum in range(len(has_set)):
+            has_set[stratum] = True
+        for variable in z[row]:
+            for stratum in range(len(has_set) if variable != NO_VARIABLE else 0):
+                has_set[stratum] &= is_held[variable, stratum]
         held_count = total_count = 0.0
-        for counts in pair_counts:
-            is_held = True
-            for variable in z[row]:
-                is_held &= variable == NO_VARIABLE or counts[variable, variable] > 0
-            held_count += counts[x[row], y[row]] * is_held
-            total_count += counts[x[row], y[row]]
+        for stratum in range(len(has_set)):
+            held_count += pair_counts[stratum, x[row], y[row]] * has_set[stratum]
+            total_count += pair_counts[stratum, x[row], y[row]]
         if held_count >= _MAX_HELD_SHARE * total_count:
             continue
         features[0], features[1], size = starts[x[row]], starts[y[row]], 2
