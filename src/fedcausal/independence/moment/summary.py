@@ -65,6 +65,9 @@ class Summary:
     # By stratum.
     row_counts: Floats
     results: ResultCache = field(default_factory=ResultCache, init=False, repr=False, compare=False)
+    _selections: dict[tuple[int, ...], "Summary"] = field(
+        default_factory=dict, init=False, repr=False, compare=False
+    )
 
     @cached_property
     def deviations(self) -> Floats:
@@ -152,6 +155,13 @@ class Summary:
         """Return the summary of the ascending `variables`, whose positions become their indices."""
         if len(variables) == len(self.bases):
             return self
+        # The rounds of a plan and its search select the same variables, and share their `results`.
+        if not (summary := self._selections.get(key := tuple(variables))):
+            self._selections.clear()
+            summary = self._selections[key] = self._copy_variables(variables)
+        return summary
+
+    def _copy_variables(self, variables: Sequence[int]) -> "Summary":
         cells = np.ix_(variables, variables)
         return Summary(
             self.dictionary.select_variables([self.dictionary.names[index] for index in variables]),
@@ -159,7 +169,9 @@ class Summary:
             self.correlations.select_variables(variables),
             self.order_correlations.select_variables(variables),
             self.prevalences[list(variables)],
-            np.ascontiguousarray(self.pair_counts[:, cells[0], cells[1]]),
+            self.pair_counts.reshape(len(self.pair_counts), len(self.bases) ** 2).take(
+                cells[0] * len(self.bases) + cells[1], axis=1
+            ),
             self.subgroup_shares[cells],
             self.mean_shifts[cells],
             self.square_correlations[cells],
