@@ -6,9 +6,7 @@ import numpy as np
 
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.independence.decided_tests import DecidedTests
-from fedcausal.independence.family.damping import Pool, residualize, solve_filtered, take_remaining_steps
-from fedcausal.independence.family.scores import SITE_VALUE_COUNT, Refits, SiteSums, evaluate_scores
-from fedcausal.numerics import conditioning
+from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays, decode_arrays, encode_arrays
@@ -38,37 +36,14 @@ class _ModelAnswers:
         return answers
 
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
-        raise AssertionError(
-            "the roster has no plan, so `load_family_kernels` calls the kernels of family tests"
-        )
-
-
-def load_family_kernels() -> None:
-    """Evaluate the test of one term beside the intercept, at one site."""
-    ones, rows, terms = np.ones(2), np.ones((1, 2)), np.zeros(1, np.int64)
-    pool, information = Pool(np.eye(2), ones, ones, ones, ones), np.array([[1, 0, 1]], np.float32)
-    sums = SiteSums(terms, information, ones[:1], rows, rows, rows, rows, ones[:1], ones[:1])
-    refits = Refits(terms, np.arange(2), ones[:1], ones[:1])
-    # Python calls these too, so each has its own entry in the kernel cache.
-    solve_filtered(pool.information, ones, 1.0, terms, np.ones((1, 2)))
-    take_remaining_steps(pool, terms, residualize(pool, 1.0, ones, terms + 1, terms)[0])
-    evaluate_scores(
-        pool, sums, terms, ones, terms + 1, refits, np.zeros((1, 2)), np.zeros((1, SITE_VALUE_COUNT, 1))
-    )
-
-
-def load_conditioning_kernels() -> None:
-    conditioning.condition_features(np.eye(2), np.arange(2), 1)
-    conditioning.regress_features(np.eye(2), np.arange(2), 1)
-    conditioning.measure_shifts(np.eye(2), np.arange(3), np.arange(2))
-    conditioning.condition_subsets(np.eye(3), np.ones(1, np.int64), np.ones(1, np.bool_))
+        raise AssertionError("the roster has no plan, so the kernels of family tests are loaded by name")
 
 
 def run_warm_up_search() -> GraphDocument:
     roster = Roster(_DICTIONARY, (RosterSite("site", (_COHORT,)),))
     graph = run_analysis(roster, (), SearchSettings(), _ModelAnswers(), DecidedTests(), thread_count=1)
-    load_conditioning_kernels()
-    load_family_kernels()
+    for kernel in read_kernel_list("fedcausal.independence.family.", "fedcausal.numerics.conditioning:"):
+        compile_listed_kernel(kernel)
     return graph
 
 
