@@ -1,0 +1,67 @@
+# The speed and memory of planning and searching
+
+## Problem
+
+With 40 sites and 300 variables, the two rounds of the plan and the search ran mostly in Python on one core, and each of the three
+started from the stored answers again. The goal was 10 s for all three on 32 cores, with the same plan and graph.
+
+All figures are for 10 million rows and seed 7, on 6 cores of a machine with a load of 25 to 65. Repeats differ by up to 30%.
+The sites' answers were stored once, and every change was checked by the bytes of both rounds and of the graph.
+
+## What each change gained
+
+The seconds are those of the named part, before and after, from profiles of single runs.
+
+| Change | Study | Before | After | Same bytes |
+|---|---|---|---|---|
+| Family tests are one kernel without the interpreter lock, and their verdicts and records are arrays over a batch. The children's stepwise selections advance in lockstep, so that there is a batch | `consortium`, round 2 | 6.8 | Under 1 | Yes |
+| A round's answers are decoded for all sites at once, and stay packed in float32 | `consortium`, each round | 0.7 | 0.2 | Yes |
+| `EngineCache` keeps the strata, the summary, the fitted graphs and the plan's tests for the next round and the search | `consortium`, each later stage | 4.3 | 0 | Yes |
+| The candidates for joint causes are screened as arrays | `registry`, round 1 | 6.6 | Under 0.2 | Yes |
+| The sets of a child's moment tests come from one pattern for each subset, and a parent's from a submatrix | `registry`, round 1 | 4.0 | 0.5 | Yes |
+| Subsets of toggles are enumerated in a kernel, only the first four sets are reduced, and witnesses are counted only up to two | `registry`, challenges of round 2 | 6.9 | 2.7 | Yes |
+| The predictions of the pooled matrix are cached by their arguments | `registry`, challenges of the search | 2.7 | 1.6 | Yes |
+| The screen for an exclusive or sorts only the triples above its threshold | `clinical` | 1.4 | 0.2 | Yes |
+| The 20 replicates of the marks read their common records once | `registry` | 1.0 | 0.7 | Yes |
+| The matrix repair refines a subspace | 559 features | 1.5 | About 0.6 | No |
+
+The family kernel adds in another order than NumPy did. Its records are float32, and none of the three studies' plans or graphs changed.
+
+## The matrix repair
+
+The repair took 40 eigendecompositions, but only the eigenvalues under the floor matter: 1 to 40 of 350 to 560. Above 256 features, the iterations between the first and the
+last now take one step of LOBPCG from the previous vectors. The last is exact, so the result is still positive definite.
+
+| Change of the repaired entries of `registry`, in their standard errors | Largest | Root mean square |
+|---|---|---|
+| A 41st exact iteration, for comparison | 0.054 | 0.0006 |
+| One step of LOBPCG | 0.029 | 0.0008 |
+| Two steps | 0.008 | 0.0003 |
+
+One step is as close as the iteration's own convergence. Any change redraws the Gibbs chains, so smaller matrices keep the exact path and their bits.
+
+## Memory
+
+A stratum's covariances were converted through five float64 copies of its Gram matrix, on every thread at once. A kernel now writes the float32 result directly, and the conversions in
+progress are bounded by their size. The tests within a subgroup copied every stratum for each batch, and now copy only their own variables. The cells of a chunk are bounded over all strata.
+A worker no longer keeps large answers that its engine has converted.
+
+Each stratum still keeps its feature matrix and five float32 matrices by variable. So memory grows with the sites times the pairs, by about 20 bytes and the features' share.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A branch-free, vectorized scan for the best parent in the order sampler | 0.89 to 0.95 s, 1.87 to 1.5 s and 1.97 to 1.8 s for one chain of the three studies, within the noise of the machine. No instruction has over 7% of the samples. It was removed |
+| Starting the 8 chains beside the first, with a guess of the corrected model | Not built. The bias share or the precedence changes in two of the three studies |
+| Computing the notes on a second thread from the start of the round | Each short NumPy call of the main thread then waited for the interpreter lock: one closure took 1.9 s. They now run only beside the first chain |
+| Forking the Python loops over pairs | Not built. It would fork a process with threads about twenty times in a search |
+
+**A kernel freed its own matrices.** `solve_filtered` passed views of an array that it had allocated to `borrow_arrays`. Numba then freed the array before its use. On one thread
+nothing reuses the memory, so all comparisons passed, as did a test that fills freed memory. With many threads, `verify` failed twice. Four threads on one `malloc` arena gave
+20 different solutions of one system, and that is now a test.
+
+## What remains
+
+The first round has two Gibbs chains in sequence, of 1 to 2 s each, and a third of the size after them. Python remains for each site (about 50 ms), for each pair (about 10 µs in each stage)
+and for each edge (about 1 ms). Without the Python, the chains and the kernels would take about 4 s on `consortium` and 6 s on `registry`.
