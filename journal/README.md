@@ -35,6 +35,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [failover](failover.md) | Continuing within 3 s of losing the leader |
 | [false-edges-and-churn](false-edges-and-churn.md) | False edges, wrong marks and churn |
 | [false-separations](false-separations.md) | When a separation is too doubtful to publish |
+| [verdict-ablations](verdict-ablations.md) | What each check and constant of the verdicts earns |
 | [family-method](family-method.md) | The skeleton from family regressions |
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
 | [family-tables](family-tables.md) | One table for a variable and its neighbours |

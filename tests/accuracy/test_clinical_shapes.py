@@ -161,7 +161,7 @@ def test_moderate_season_gives_no_false_claim(amplitude):
     assert list_false_claims(case, search_case(case, SITES).graph) == {}
 
 
-def test_season_in_sparse_variables_is_rarely_separated():
+def create_sparse_season_case():
     def generate_columns(rng, row_count, site_index):
         time = rng.uniform(2021, 2024, row_count)
         columns = {f"other{index}": rng.normal(size=row_count) for index in range(8)} | {"time": time}
@@ -170,7 +170,11 @@ def test_season_in_sparse_variables_is_rarely_separated():
             columns[name] = np.where(rng.random(row_count) < 0.2, values, np.nan)
         return columns
 
-    case = Case(generate_columns, "time>x time>y")
+    return Case(generate_columns, "time>x time>y")
+
+
+def test_season_in_sparse_variables_is_rarely_separated():
+    case = create_sparse_season_case()
     errors = [list_false_claims(case, search_case(case, (30_000,) * 3, seed).graph) for seed in range(1, 6)]
     assert {pair for item in errors for pairs in item.values() for pair in pairs} <= {"time-y"}
     assert errors.count({}) >= 4

@@ -18,6 +18,7 @@ from tests.accuracy.test_clinical_shapes import (
     SITES,
     create_egfr_case,
     create_season_case,
+    create_sparse_season_case,
     draw_binary,
     get_status,
     list_false_claims,
@@ -128,6 +129,12 @@ def test_season_in_20_years_of_data_gives_no_false_claim(seed):
 
     case = Case(generate_columns, "time>x time>y")
     assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
+
+
+@mark_open("the season is within the noise of the profiles, so no test has its shape")
+def test_season_in_sparse_variables_of_a_small_study_is_not_separated():
+    case = create_sparse_season_case()
+    assert list_false_claims(case, search_case(case, (8000,) * 3).graph) == {}
 
 
 def create_sparse_mediator_case():
@@ -259,3 +266,19 @@ def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_c
 def test_cause_that_moments_omit_gives_no_false_edge_in_30_draws(name):
     for seed in range(201, 231):
         assert "false" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM, seed).graph)
+
+
+@pytest.mark.parametrize(
+    "variable_type",
+    ["categorical", pytest.param("ordinal", marks=mark_open("no test bounds the levels without a contrast"))],
+)
+def test_cause_with_60_irregular_levels_gives_no_false_edge(variable_type):
+    means = np.random.default_rng(1).normal(size=60)
+
+    def generate_columns(rng, row_count, site_index):
+        levels = rng.integers(0, len(means), row_count)
+        return {"z": levels} | {name: add_noise(rng, means[levels]) for name in "xy"}
+
+    case = Case(generate_columns, "z>x z>y", {"z": (variable_type, len(means))})
+    for seed in range(1, 4):
+        assert "false" not in find_errors(case, search_case(case, MEDIUM, seed).graph)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.damping import Pool
 from fedcausal.independence.family.terms import IndexedFamily, is_strong_product
+from fedcausal.independence.moment.bases import TESTED_DEGREE
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_shifts, measure_correlation_norm
 
@@ -55,7 +56,8 @@ class LackOfFit:
                     groups.last_curves.add(index)
             elif basis.is_truncated and self._summary.is_categorical(variable):
                 groups.directions.add(index)
-            if len(term) == 1 and basis.is_irregular:
+            # If every level has a contrast, the other terms of the lack of fit cover the low degrees.
+            if len(term) == 1 and basis.is_irregular and (basis.is_truncated or position >= TESTED_DEGREE):
                 groups.irregular_contrasts.add(index)
         return groups
 

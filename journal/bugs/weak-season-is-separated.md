@@ -1,0 +1,9 @@
+# A season within the noise of the profiles is separated
+
+**Symptom.** With 24,000 records, a season of amplitude 0.5 in a variable that a fifth of them have is `separated` from its date, with a bound that covers only the date's polynomials.
+
+**Cause.** The profiles get 4% of the price, and no test has a shape that they do not show. [The periodogram](../false-separations.md#seasons) lowered the z-score that this needs from about 8 to 5.6.
+
+**Not tried.** Every declared `date` could get the annual harmonics that a long one has, at the cost of four terms in each family.
+
+**Test.** `test_season_in_sparse_variables_of_a_small_study_is_not_separated` in `tests/accuracy/test_known_errors.py` is an expected failure.
