@@ -110,6 +110,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [second-site](second-site.md) | When a dependence is specific to one site |
 | [sensitivity-and-clipping](sensitivity-and-clipping.md) | Sensitivity of the Gram matrix |
 | [separators](separators.md) | When a test may remove an edge, and when it gives a mark |
+| [serving-analysts](serving-analysts.md) | Caches, forked readers, admission and balanced clients |
 | [shared-answers](shared-answers.md) | Why answers are shared by tests |
 | [sign-in](sign-in.md) | Roles, sessions and the institution's certificate |
 | [simulator](simulator.md) | The simulator |

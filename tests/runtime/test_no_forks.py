@@ -10,8 +10,14 @@ def test_no_module_forks_a_process_that_may_have_threads():
     """A child inherits the locks that other threads hold. Those in `simulation` fork from their own process.
 
     `ForkedMap` computes the items of a deadlocked child again, which test_forked_processes.py checks.
+    `ReaderPool` repeats the read of a child that does not run, which test_serving_reads.py checks.
     """
     root = Path(fedcausal.__file__).parent
     paths = sorted(path for path in root.rglob("*.py") if FORK_PATTERN.search(path.read_text()))
-    expected = ["runtime/forked_processes.py", "simulation/fork_server.py", "simulation/warm_up.py"]
+    expected = [
+        "coordinator/workers/forking.py",
+        "runtime/forked_processes.py",
+        "simulation/fork_server.py",
+        "simulation/warm_up.py",
+    ]
     assert paths == [root / name for name in expected]

@@ -1,0 +1,41 @@
+# Serving 200 analysts
+
+**Problem.** Every client used the first URL, a replica had one reader, and effects and adjustment sets were not cached. 200 analysts got 95 and 121 reads a second, with a p99 of 5.2 and 3.4 s
+(two runs; a third did not end in 70 s). That mix lacked the new endpoints for edges and separated pairs. A client left a paused replica after 7 s.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| How readers share memory | Independent workers; memory-mapped answers; forks of a loaded reader | Forks. Loading took 4.0 CPU s at 300 variables and 40 sites, three quarters of it for the engine, the summary and the families. Mapped answers would share none of these derived structures. Only forks were built |
+| What a cache is keyed by | Chosen fields; the whole task | The hash of the study and the whole task, so no input such as the withheld sites can be forgotten. Refusals are cached too, since a popular pair can have no free effect |
+| What an ETag is | The graph's digest; the body's hash | The body's hash, after the quorum round and the concealment. The digest would not change with a steward's consent |
+| Leaving a paused replica | A short timeout; a copy of the request; probes | Probes, against another replica. A timeout cannot tell a slow read from a pause, and a copy of a write would have its own retries and its own idempotency key |
+| Overload | 429; 503 | 503, because clients of earlier releases treat 429 as invalid input |
+| Admitting searches | Free memory; an estimate | An estimate, because searches that start together all see the same free memory. Its constants are not fitted to a measurement, and it is meant to be high |
+
+## Results
+
+docs/performance.md has the figures: 531 to 1,116 reads a second, which misses the target of 2,000. The changes were measured only together.
+
+A reader's CPU time for an uncached read of a separated pair, once warm: 11 ms for an explanation, 6 ms for an effect, 0.7 ms for a test and 0.2 ms for an adjustment set. With a third of the keys new, a read needs about 1.4 ms,
+so 2,000 a second need three readers. The event loops used 0.5 to 0.7 cores each, including the untimed seconds.
+
+Two limits are likely, and neither is confirmed by a profile:
+
+- With 8 client processes, a read of a search's status took 93 to 126 ms at the median. With 12 processes and half the cores for each replica, it took 17 to 19 ms, at about the same throughput. So the clients were probably saturated in the main setting.
+- With 4 cores a replica, reads that need a reader took hundreds of milliseconds, far above the roofline. The timed window began as the readers were forked, and each child builds its own scales and unpacks its own families. The searches also add tests to the same roster, which invalidates cached tests, and each child indexes them.
+
+## Floods
+
+Raw connections to the leader, with 300 variables. All replicas and clients shared 3 busy cores, and no flood caused an election.
+
+| Flood | Longest write | Longest served read | Refused |
+|---|---|---|---|
+| 200 connections download the uncompressed graph | 0.3 s | 3.9 s | None |
+| 3,000 read a status | 1.4 s | 4.1 s | 68%, within 1.7 s |
+| 1,000 ask for uncached explanations from a cold reader | 0.4 s | 13.5 s | 25%, at once |
+
+The last row added the fixed limit of 256 waiting reads, since the whole burst had arrived before the oldest read was a second old. Parsing, authenticating and refusing a request are not paced, which is the likely cause of the 1.4 s.
+
+On starved cores, almost half of a replica's requests were the clients' probes. They now have a paced queue of their own.
