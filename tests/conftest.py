@@ -1,4 +1,6 @@
-from contextlib import closing
+import tempfile
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 
@@ -16,3 +18,14 @@ def network(tmp_path):
 @pytest.fixture
 def coordinator(network):
     return network.coordinator
+
+
+@pytest.fixture(scope="session")
+def object_server():
+    """A short path keeps the server's Unix sockets under their length limit."""
+    from testbed import object_server
+
+    if not object_server.is_installed():
+        pytest.skip("SeaweedFS is not installed")
+    with ExitStack() as stack:
+        yield object_server.ObjectServer(stack, Path(stack.enter_context(tempfile.TemporaryDirectory())))

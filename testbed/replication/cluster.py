@@ -42,6 +42,9 @@ class RecordingStateMachine:
         archive = frozenset(digest for digest, action in self.segments.items() if action == "archive")
         return LiveSegments(hot, archive)
 
+    def get_cold_segments(self):
+        return self.get_live_segments().archive
+
     def get_history_mark(self):
         return b""
 
@@ -93,8 +96,17 @@ class Cluster:
         address = self.get_address(replica_id)
         addresses = {**self.members, replica_id: address}
         return ReplicaConfig(
-            replica_id, self.cluster_id, self.directory / replica_id, addresses, address, *paths
+            replica_id,
+            self.cluster_id,
+            self.directory / replica_id,
+            addresses,
+            address,
+            *paths,
+            object_store_path=self.get_object_store_path(replica_id),
         )
+
+    def get_object_store_path(self, replica_id):
+        return self.directory / f"{replica_id}-object-store.json"
 
     def initialize_members(self):
         for replica_id in self.members:

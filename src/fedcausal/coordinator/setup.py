@@ -80,6 +80,7 @@ class ReplicaSettings(msgspec.Struct, frozen=True):
             certificate_path=directory / "certificate.pem",
             key_path=directory / "key.pem",
             state_format_version=STATE_FORMAT_VERSION,
+            object_store_path=directory / "object-store.json",
         )
 
 

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from fedcausal.replication.cold_segments import ColdSegments
 from fedcausal.replication.core import Core
 from fedcausal.replication.database import DatabaseAccessError, Identity, LogDatabase
 from fedcausal.replication.disk_probe import DiskProbe
@@ -36,6 +37,7 @@ from fedcausal.replication.interface import (
 from fedcausal.replication.keepalive import SUCCESSOR_PERIOD_SECONDS, KeepaliveThread, LoopReport
 from fedcausal.replication.leader import Leader
 from fedcausal.replication.log import DiskState, DiskWrite, SegmentIndex
+from fedcausal.replication.object_store import open_object_store
 from fedcausal.replication.peers import PRESENCE_SECONDS, PeerMonitor
 from fedcausal.replication.records import Accept, Prepare
 from fedcausal.replication.rollback import RollbackDetector
@@ -66,8 +68,15 @@ class Driver:
         self.state_machine = state_machine
         self.store = SegmentStore(config.data_directory)
         self.transport = Transport(config, self)
+        objects = open_object_store(config, self.transport.certificates.generation)
+        self.cold_segments = ColdSegments(config.data_directory, objects)
         self.transfer = SegmentTransfer(
-            self.store, self.transport, tasks, self._list_sources, self.wait_for_durable_slot
+            self.store,
+            self.cold_segments,
+            self.transport,
+            tasks,
+            self._list_sources,
+            self.wait_for_durable_slot,
         )
         self.peers = PeerMonitor(self.transport)
         self.disk_probe = DiskProbe(config.data_directory)
@@ -76,6 +85,8 @@ class Driver:
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
+        self.is_backfilling = False
+        """See `Presence`."""
         self.was_disk_damaged = False
         """The log was empty or corrupt at this boot, so the boot gate hashes every segment."""
         self.storage_error: str | None = None
@@ -112,6 +123,7 @@ class Driver:
 
     async def start(self) -> None:
         await self._run_on_disk(self.store.load_index)
+        await self._run_on_disk(self.cold_segments.load_index)
         try:
             await self._boot_core()
         except DatabaseAccessError as error:
@@ -294,6 +306,8 @@ class Driver:
             state_format_version=self._state_format_version,
             incarnation_id=self.rollback_detector.incarnation_id,
             prefix=self.get_chosen_prefix(),
+            is_backfilling=self.is_backfilling,
+            object_store_error=self.cold_segments.error,
         )
 
     async def _run_presence(self) -> None:
@@ -406,10 +420,10 @@ class Driver:
         self._required_fetches.discard(digest)
         self.schedule_flush()
 
-    async def settle_segment(self, digest: str) -> bool:
+    async def settle_segment(self, digest: str, spares_leader: bool = False) -> bool:
         """Fetch the segment, and return whether it is now durable or every member lacks it."""
         for _ in range(_ABSENT_ROUNDS_UNTIL_LOST):
-            lacking_peers = await self.transfer.fetch(digest)
+            lacking_peers = await self.transfer.fetch(digest, spares_leader)
             if lacking_peers is None:
                 return True
             await asyncio.sleep(

@@ -45,7 +45,10 @@ class LiveSegments:
     hot: frozenset[str] = frozenset()
     """A replica fetches these before it installs a snapshot."""
     archive: frozenset[str] = frozenset()
-    """A replica also needs these to vote. Move a segment here only after `ensure_on_all_replicas`."""
+    """A replica needs these to vote, unless a majority holds them.
+
+    Move a segment here only after `ensure_on_all_replicas`.
+    """
 
 
 class StateMachine(Protocol):
@@ -65,6 +68,9 @@ class StateMachine(Protocol):
 
     def get_live_segments(self) -> LiveSegments:
         """Return the segments that the current state refers to."""
+
+    def get_cold_segments(self) -> frozenset[str]:
+        """Return the part of the archive that may be unreadable while an object store is down."""
 
     def get_history_mark(self) -> bytes:
         """Return a few bytes that identify the sequence of applied entries."""
@@ -88,6 +94,8 @@ class ReplicaConfig:
     key_path: Path
     state_format_version: int = 0
     """The newest format that this replica's state machine can apply. Peers learn it."""
+    object_store_path: Path | None = None
+    """If this file exists at the start, it holds the `ObjectStoreSettings`."""
 
 
 @dataclass(frozen=True)

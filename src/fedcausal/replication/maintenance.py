@@ -11,9 +11,11 @@ from dataclasses import dataclass
 
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.driver import Driver
+from fedcausal.replication.offloading import Offloader
 from fedcausal.replication.records import Snapshot
 
 _GATE_RETRY_SECONDS = 0.5
+_GATE_POLL_SECONDS = 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -28,6 +30,10 @@ class MaintenanceSchedule:
     """Interval of garbage collection. A segment is deleted when two passes find it unreferenced."""
     scrub_seconds: float = 86_400.0
     """Time over which every segment is hashed once, in random order."""
+    archive_wait_seconds: float = 15.0
+    """Time for which the boot gate waits for the archive even though a majority holds it."""
+    object_listing_seconds: float = 3600.0
+    object_scrub_seconds: float = 30 * 86_400.0
 
 
 class Maintenance:
@@ -39,8 +45,9 @@ class Maintenance:
         self._schedule = schedule
         self._read_barrier = read_barrier
         self._snapshot_lock = asyncio.Lock()
-        self._snapshot_size = 0
+        self._snapshot_size = self._gate_count = 0
         self._garbage: set[str] = set()
+        self.offloader = Offloader(driver, schedule, self._pin_counts.keys)
 
     def _list_live_segments(self) -> frozenset[str]:
         live = self._driver.state_machine.get_live_segments()
@@ -103,7 +110,9 @@ class Maintenance:
     def _list_garbage(self) -> set[str]:
         driver = self._driver
         referenced = driver.core.list_referenced_segments() | self._list_live_segments()
-        return (driver.store.digests | driver.store.damaged_digests) - referenced - self._pin_counts.keys()
+        cold = driver.cold_segments
+        stored = driver.store.digests | driver.store.damaged_digests | cold.digests | cold.damaged_digests
+        return stored - referenced - self._pin_counts.keys()
 
     async def _collect_garbage(self) -> None:
         driver = self._driver
@@ -117,6 +126,7 @@ class Maintenance:
             return
         candidates &= self._list_garbage()
         deletions = driver.store.delete(candidates & self._garbage)
+        driver.cold_segments.discard(candidates & self._garbage)
         self._garbage = candidates - self._garbage
         for outcome in await asyncio.gather(*deletions, return_exceptions=True):
             if outcome is not None:
@@ -126,11 +136,13 @@ class Maintenance:
         """Return the live segments that this replica lacks, and put their count in its status."""
         store = self._driver.store
         missing = (self._list_live_segments() - store.digests).difference(store.pending_writes)
+        if objects := self._driver.cold_segments.digests:
+            missing -= objects & self._driver.state_machine.get_cold_segments()
         self._driver.missing_segment_count = len(missing)
         return missing
 
     async def run_repair(self) -> None:
-        """Fetch the live segments that this replica lacks. The boot gate waits for a complete pass."""
+        """Fetch the live segments that this replica lacks, and pass the boot gate."""
         while True:
             start_time = time.thread_time()
             missing = self.update_missing_segments()
@@ -139,6 +151,8 @@ class Maintenance:
             if self._is_gate_waiting():
                 await self._complete_gate()
                 continue
+            if self._driver.is_backfilling:
+                missing &= self._driver.state_machine.get_live_segments().hot
             if missing:
                 await self._driver.transfer.repair(missing)
                 self.update_missing_segments()
@@ -154,23 +168,69 @@ class Maintenance:
 
     async def _complete_gate(self) -> None:
         driver = self._driver
-        core, slot = driver.core, driver.applied_slot
-        live = self._list_live_segments()
-        digests = live if driver.was_disk_damaged else live - driver.store.digests
-        is_complete = await driver.transfer.repair(digests, self._settle_segment)
+        core, slot, live = driver.core, driver.applied_slot, driver.state_machine.get_live_segments()
+        digests = live.hot - driver.store.digests
+        if driver.was_disk_damaged:
+            digests = live.hot | (live.archive & driver.store.digests)
+        if not await driver.transfer.repair(digests, driver.settle_segment):
+            self.update_missing_segments()
+            return await asyncio.sleep(_GATE_RETRY_SECONDS)
+        # `run_backfill` starts again, since this boot's state may have further segments.
+        self._gate_count += 1
+        driver.is_backfilling = bool(self._list_absent_segments())
+        driver.schedule_flush()
+        deadline = time.monotonic() + self._schedule.archive_wait_seconds
+        while driver.is_backfilling and not (time.monotonic() > deadline and self._has_majority_archive()):
+            await asyncio.sleep(_GATE_POLL_SECONDS)
         self.update_missing_segments()
-        if is_complete:
-            core.confirm_segments(slot)
-            driver.schedule_flush()
-        else:
-            await asyncio.sleep(_GATE_RETRY_SECONDS)
+        core.confirm_segments(slot)
+        driver.schedule_flush()
 
-    async def _settle_segment(self, digest: str) -> bool:
+    def _has_majority_archive(self) -> bool:
+        """Return whether a majority of the members, without this one, each hold every segment.
+
+        A replica thus votes only if it, or a majority, holds the archive. So the members that hold it and
+        those that do not vote are always a majority, and a minority of bad disks leaves a copy.
+        """
+        driver, members = self._driver, self._driver.core.list_members()
+        own_version = driver.build_presence().state_format_version
+        holders = [
+            presence
+            for presence in map(driver.peers.get_presence, members)
+            if presence
+            and presence.is_voter
+            and not (presence.is_backfilling or presence.missing_segment_count)
+            # A leader of an earlier release would count this replica as a copy in a membership change.
+            and presence.state_format_version >= own_version
+        ]
+        return 2 * len(holders) > len(members)
+
+    def _list_absent_segments(self) -> frozenset[str]:
         driver = self._driver
-        is_settled = await driver.settle_segment(digest)
-        # Shows progress. The pass ends with an exact count.
-        if digest in driver.store.digests and driver.missing_segment_count > 1:
-            driver.missing_segment_count -= 1
+        return self._list_live_segments() - driver.store.digests - driver.cold_segments.digests
+
+    async def run_backfill(self) -> None:
+        """Fetch the archive after a boot, until each segment is durable here or lost on every member."""
+        driver = self._driver
+        while True:
+            await driver.wait_until(lambda: driver.is_backfilling)
+            gate_count = self._gate_count
+            is_complete = await driver.transfer.repair(self._list_absent_segments(), self._backfill_segment)
+            self.update_missing_segments()
+            if is_complete and gate_count == self._gate_count:
+                driver.is_backfilling = False
+            else:
+                await asyncio.sleep(_GATE_RETRY_SECONDS)
+
+    async def _backfill_segment(self, digest: str) -> bool:
+        driver = self._driver
+        if digest in driver.cold_segments.digests:
+            return True
+        is_settled = await driver.settle_segment(digest, spares_leader=True)
+        if digest in driver.store.digests:
+            # Shows progress. The pass ends with an exact count.
+            driver.missing_segment_count -= driver.missing_segment_count > 1
+            await self.offloader.record_backfill(digest)
         return is_settled
 
     async def run_listing(self) -> None:

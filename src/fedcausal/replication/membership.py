@@ -79,11 +79,15 @@ async def _contact_replica(driver: Driver, replica_id: str, address: str) -> Non
 
 
 def _check_quorum(driver: Driver, current: Membership, changed: Membership) -> None:
-    """A member that is catching up counts for nothing: it needs a leader, so no leader may need it."""
-    standings = {driver.core.replica_id: driver.core.get_standing()}
+    """A member that is catching up counts for nothing: it needs a leader, so no leader may need it.
+
+    Nor does a voter that still lacks archived segments, or two changes could remove their last copy.
+    """
+    standings = {} if driver.is_backfilling else {driver.core.replica_id: driver.core.get_standing()}
     for member in changed.addresses:
         is_new = member not in current.addresses
-        if (presence := driver.peers.get_presence(member)) is not None and (presence.is_voter or is_new):
+        presence = driver.peers.get_presence(member)
+        if presence is not None and ((presence.is_voter and not presence.is_backfilling) or is_new):
             standings[member] = Standing(0, presence.is_voter, has_lost_data=is_new)
     if not is_quorum(changed.addresses, standings, frozenset()):
         voters = sorted(

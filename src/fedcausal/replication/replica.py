@@ -64,8 +64,11 @@ class Replica:
             maintenance.run_compaction,
             maintenance.run_collection,
             maintenance.run_repair,
+            maintenance.run_backfill,
             maintenance.run_listing,
             maintenance.run_scrub,
+            maintenance.offloader.run_offloading,
+            maintenance.offloader.run_scrub,
         ):
             self._tasks.start_task(run())
 
@@ -119,6 +122,10 @@ class Replica:
     async def read_segment(self, digest: str, *, local_only: bool = False) -> bytes:
         content = await self._driver.store.read(digest)
         if content is None and not local_only:
+            # A backup reads every object, and must not copy them all to this disk.
+            with contextlib.suppress(OSError):
+                content = await self._driver.cold_segments.read(digest)
+        if content is None and not local_only:
             await self._fetch_segment(digest)
             content = await self._driver.store.read(digest)
         if content is None:
@@ -130,6 +137,7 @@ class Replica:
     async def get_segment_path(self, digest: str) -> Path:
         if not await self._driver.store.verify(digest):
             await self._fetch_segment(digest)
+        await self._maintenance.offloader.record_use(digest)
         return self._driver.store.get_path(digest)
 
     async def _fetch_segment(self, digest: str) -> None:
@@ -139,7 +147,9 @@ class Replica:
             await asyncio.sleep(_RETRY_SECONDS)
         # The status must show the loss as soon as a reader does.
         self._maintenance.update_missing_segments()
-        raise SegmentUnavailableError(f"no reachable replica has an intact copy of segment {digest}")
+        message = f"no reachable replica has an intact copy of segment {digest}"
+        store_error = self._driver.cold_segments.error
+        raise SegmentUnavailableError(f"{message}; object store: {store_error}" if store_error else message)
 
     async def ensure_on_all_replicas(self, digests: Collection[str], timeout: float = 60.0) -> None:
         for digest in digests:

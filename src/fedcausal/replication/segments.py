@@ -25,8 +25,12 @@ _logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result")
 
 
+def is_digest(name: str) -> bool:
+    return bool(_DIGEST_PATTERN.fullmatch(name))
+
+
 def check_digest(digest: str) -> None:
-    if not _DIGEST_PATTERN.fullmatch(digest):
+    if not is_digest(digest):
         raise InputError(f"segment digest {digest[:80]!r} is not 64 lower-case hexadecimal digits")
 
 

@@ -43,7 +43,7 @@ def _list_faults(driver: Driver, peer_ids: list[str]) -> Iterator[str]:
     elif core.gate_slot is None:
         yield "catching up: this needs a majority of other voters, or every member"
     elif not core.is_voter:
-        yield "this replica votes once it holds every segment"
+        yield "this replica votes once it holds every recent segment, and it or a majority the others"
     elif core.get_leader_id() is None:
         yield "no leader"
     if core.log.has_lost_data and core.list_members():
@@ -52,6 +52,8 @@ def _list_faults(driver: Driver, peer_ids: list[str]) -> Iterator[str]:
         yield f"cannot store segments: {driver.transfer.write_error}"
     if driver.missing_segment_count:
         yield f"{driver.missing_segment_count} segments await repair"
+    if driver.cold_segments.error is not None:
+        yield f"the object store of {core.replica_id} is unavailable: {driver.cold_segments.error}"
     if driver.transport.certificates.error is not None:
         yield f"{core.replica_id} keeps its previous certificate: {driver.transport.certificates.error}"
     for replica_id in core.log.get_membership(core.log.chosen_slot).forced:
@@ -71,6 +73,8 @@ def _list_faults(driver: Driver, peer_ids: list[str]) -> Iterator[str]:
                 yield f"{peer_id} does not vote"
             if presence.missing_segment_count:
                 yield f"{peer_id} lacks {presence.missing_segment_count} segments"
+            if presence.object_store_error is not None:
+                yield f"the object store of {peer_id} is unavailable: {presence.object_store_error}"
             if presence.certificate_error is not None:
                 yield f"{peer_id} keeps its previous certificate: {presence.certificate_error}"
 

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from dataclasses import dataclass, field
 
 from fedcausal.protocol.encoding import compute_digest
+from fedcausal.replication.cold_segments import ColdSegments
 from fedcausal.replication.frames import (
     MAX_PUSH_BYTES,
     PROBE_SECONDS,
@@ -60,6 +61,7 @@ class SegmentTransfer:
     def __init__(
         self,
         store: SegmentStore,
+        cold_segments: ColdSegments,
         transport: Transport,
         tasks: TaskSet,
         list_sources: Callable[[], list[str]],
@@ -67,7 +69,7 @@ class SegmentTransfer:
     ) -> None:
         self.write_error: OSError | None = None
         """Set while the latest write of a fetched segment failed."""
-        self._store = store
+        self._store, self._cold_segments = store, cold_segments
         self._transport = transport
         self._tasks = tasks
         self._list_sources = list_sources
@@ -76,7 +78,7 @@ class SegmentTransfer:
         self._requests: dict[int, _Request] = {}
         self._fetches: dict[str, asyncio.Task[_Outcome]] = {}
         self._fetch_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_FETCHES)
-        self._upload_semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+        self._upload_semaphores: dict[tuple[str, bool], asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_MAX_CONCURRENT_UPLOADS)
         )
         self._unwritten_bytes = 0
@@ -135,8 +137,10 @@ class SegmentTransfer:
 
     async def _upload_segment(self, peer_id: str, request: FetchRequest) -> None:
         with contextlib.suppress(OSError):
-            async with self._upload_semaphores[peer_id]:
-                content = await self._store.read(request.digest)
+            # A slow object store must not hold up the segments of new entries.
+            is_local = request.digest in self._store.digests or request.digest in self._store.pending_writes
+            async with self._upload_semaphores[peer_id, is_local]:
+                content = await self._read_any_copy(request.digest)
                 if content is None:
                     await self._transport.send_bulk(peer_id, SegmentChunk(request.request_id, None, b""))
                     return
@@ -146,6 +150,14 @@ class SegmentTransfer:
                     )
                     await self._transport.send_bulk(peer_id, chunk)
                     await asyncio.sleep(0)
+
+    async def _read_any_copy(self, digest: str) -> bytes | None:
+        """An outage gives empty content. Its hash differs, so the peer sees neither a copy nor a loss."""
+        content = await self._store.read(digest)
+        try:
+            return await self._cold_segments.read(digest) if content is None else content
+        except OSError:
+            return b""
 
     async def _send_filler(self, peer_id: str, byte_count: int) -> None:
         with contextlib.suppress(OSError):
@@ -191,9 +203,9 @@ class SegmentTransfer:
             content = result.result()
         return content if isinstance(content, bytes) else None
 
-    async def fetch(self, digest: str) -> _Outcome:
+    async def fetch(self, digest: str, spares_leader: bool = False) -> _Outcome:
         """Store the segment and return None, or return the peers that answered that they lack it."""
-        task = self._start_fetch(digest, lambda: self._fetch_once(digest))
+        task = self._start_fetch(digest, lambda: self._fetch_once(digest, spares_leader))
         await asyncio.wait([task])
         return frozenset() if task.cancelled() else task.result()
 
@@ -216,10 +228,14 @@ class SegmentTransfer:
         await self._store_download(digest, content)
         return None if digest in self._store.digests else frozenset()
 
-    async def _fetch_once(self, digest: str) -> _Outcome:
+    async def _fetch_once(self, digest: str, spares_leader: bool) -> _Outcome:
         lacking_peers = set()
+        with contextlib.suppress(OSError):
+            if (own_content := await self._cold_segments.read(digest)) is not None:
+                await self._store_download(digest, own_content)
         async with self._fetch_semaphore:
-            for peer_id in self._list_sources():
+            sources = self._list_sources()
+            for peer_id in sources[1:] + sources[:1] if spares_leader else sources:
                 if digest in self._store.digests:
                     break
                 try:

@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from fedcausal.api.audit import AuditEntry
+from fedcausal.coordinator.state.cold_segments import collect_cold_segments
 from fedcausal.coordinator.state.commands import (
     administration,
     explanations,
@@ -136,6 +137,7 @@ class CoordinatorStateMachine:
         self.state = State(dictionary_digest="", identities={}, sites={}, replica_urls={})
         self._on_change = on_change
         self._live_segments: LiveSegments | None = None
+        self._cold_segments: frozenset[str] | None = None
         # Applying the entries to the snapshot gives `state`. The log's compaction bounds their size.
         self._snapshot = encode_state(self.state)
         self._later_entries: list[tuple[int, bytes]] = []
@@ -190,6 +192,11 @@ class CoordinatorStateMachine:
         self._live_segments = self._live_segments or _classify_segments(self.state)
         return self._live_segments
 
+    def get_cold_segments(self) -> frozenset[str]:
+        if self._cold_segments is None:
+            self._cold_segments = self.get_live_segments().archive & collect_cold_segments(self.state)
+        return self._cold_segments
+
     def get_history_mark(self) -> bytes:
         return build_history_mark(self.state.log)
 
@@ -197,7 +204,7 @@ class CoordinatorStateMachine:
         return contradicts_history(self.state.log, history_mark)
 
     def _handle_change(self) -> None:
-        self._live_segments = None
+        self._live_segments = self._cold_segments = None
         self._on_change()
 
 

@@ -1,0 +1,95 @@
+"""A SeaweedFS server with one bucket, on the loopback interface."""
+
+import contextlib
+import json
+import os
+import secrets
+import shutil
+import signal
+import subprocess
+import time
+
+import httpx
+from obstore.store import S3Store
+
+from fedcausal.simulation.local_cluster import reserve_port
+
+BUCKET = "evidence"
+_HOST = "127.0.0.1"
+_START_TIMEOUT = 120
+
+
+def is_installed():
+    return shutil.which("weed") is not None
+
+
+class ObjectServer:
+    def __init__(self, stack, directory):
+        self.access_key_id, self.secret_access_key = secrets.token_hex(8), secrets.token_hex(16)
+        ports = {
+            f"{service}.port{suffix}": reserve_port(stack)
+            for service in ("master", "volume", "filer", "s3")
+            for suffix in ("", ".grpc")
+        }
+        self.endpoint = f"http://{_HOST}:{ports['s3.port']}"
+        keys = {"accessKey": self.access_key_id, "secretKey": self.secret_access_key}
+        identity = {"name": "replica", "credentials": [keys], "actions": ["Admin", "Read", "Write", "List"]}
+        (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        options = ports | {
+            "dir": directory,
+            "ip": _HOST,
+            "s3.config": directory / "s3.json",
+            "s3.port.iceberg": 0,
+            "master.telemetry": "false",
+            "master.raftHashicorp": "true",
+            "master.volumeSizeLimitMB": 256,
+            "volume.max": 32,
+            "filer.localSocket": directory / "f.sock",
+            "s3.localSocket": directory / "s.sock",
+        }
+        command = ["weed", "server", "-s3", *(f"-{name}={value}" for name, value in options.items())]
+        log = stack.enter_context((directory / "weed.log").open("wb"))
+        self._process = subprocess.Popen(command, cwd=directory, stdout=log, stderr=log)
+        stack.callback(self._process.wait)
+        stack.callback(self._process.kill)
+        self.bucket = S3Store(BUCKET, **self._list_keys(), client_options={"allow_http": True})
+        self._wait_for_bucket(f"http://{_HOST}:{ports['filer.port']}/buckets/{BUCKET}/")
+
+    def _list_keys(self):
+        names = "endpoint", "access_key_id", "secret_access_key"
+        return {name: getattr(self, name) for name in names}
+
+    def _wait_for_bucket(self, directory_url):
+        deadline = time.monotonic() + _START_TIMEOUT
+        while True:
+            assert self._process.poll() is None and time.monotonic() < deadline
+            with contextlib.suppress(httpx.TransportError):
+                httpx.post(directory_url, trust_env=False)
+                httpx.get(self.endpoint, trust_env=False)
+                self.bucket.put("probe", b"probe")
+                return self.bucket.delete("probe")
+            time.sleep(0.1)
+
+    def write_settings(self, path, **overrides):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(json.dumps({"bucket": BUCKET, **self._list_keys(), **overrides}))
+        path.chmod(0o600)
+
+    def list_names(self, prefix):
+        return {item["path"].rpartition("/")[2] for item in self.bucket.list(prefix).collect()}
+
+    @contextlib.contextmanager
+    def pause(self):
+        """Connections open, and get no response."""
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
+
+
+def age_segment_files(data_directory):
+    """Make every segment look unused for years."""
+    for path in (data_directory / "segments").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            os.utime(path, (0, 0))
