@@ -124,12 +124,16 @@ def measure_throughput(arguments):
         print(json.dumps({"started_at": time.time()}), flush=True)
         start_time = time.monotonic()
         search_ids = [client.submit_search(kind="stored_only", variables=item).search_id for item in subsets]
-        for search_id in search_ids:
-            client.wait_for_search(search_id)
+        submission_seconds = time.monotonic() - start_time
+        statuses = list(map(client.wait_for_search, search_ids))
         seconds = time.monotonic() - start_time
         graphs = [client.get_graph(search_id).document for search_id in search_ids]
         result = {
             "machine_count": arguments.machines,
+            "submission_seconds": round(submission_seconds, 2),
+            "finish_seconds": sorted(
+                round(item.finished_at - statuses[0].submitted_at, 1) for item in statuses
+            ),
             "kill_after": arguments.kill_after,
             "test_count": sum(graph.test_count for graph in graphs),
             "graphs_digest": compute_digest(b"".join(map(encode_graph, graphs)))[:16],

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 from collections.abc import Mapping
 from importlib.metadata import PackageNotFoundError
 
@@ -12,6 +13,9 @@ from fedcausal.protocol.encoding import compute_digest
 
 logger = logging.getLogger(__name__)
 
+# Concurrent first searches would each repeat the build, and compete with the event loop.
+_BUILD_LOCK = threading.Lock()
+
 
 def start_verifier_build() -> asyncio.Future[Mapping[str, bytes]]:
     """The first build reads every installed file, so it runs beside the search."""
@@ -21,7 +25,8 @@ def start_verifier_build() -> asyncio.Future[Mapping[str, bytes]]:
 def _try_build_files() -> Mapping[str, bytes]:
     """A graph is published without a verifier rather than not at all."""
     try:
-        return build_verifier_files()
+        with _BUILD_LOCK:
+            return build_verifier_files()
     except (OSError, PackageNotFoundError) as error:
         logger.warning("cannot build the verifier", extra={"error": str(error)})
         return {}
