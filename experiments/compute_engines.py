@@ -1,9 +1,9 @@
 """Compares Dask and Ray as the engine of a compute pool. Ray lost; see journal/compute-pool.md.
 
     pip install distributed ray cryptography psutil
-    python experiments/compute_engines.py dask|ray
+    python experiments/compute_engines.py dask|ray|ray-plain
 
-Both run on the loopback interface with mutual TLS, and with two worker processes.
+Each runs on the loopback interface with two worker processes, and all but ray-plain with mutual TLS.
 """
 
 import json
@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -41,7 +42,7 @@ def start_dask(_directory):
     return submit_task, distributed.Future.result, client.scatter, cluster.close
 
 
-def start_ray(directory):
+def start_ray(directory, uses_tls=True):
     os.environ |= {"RAY_USAGE_STATS_ENABLED": "0", "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0"}
     import ray
     import ray._private.node
@@ -54,7 +55,7 @@ def start_ray(directory):
     command = ["openssl", "req", *options, names, "-out", certificate_path, "-keyout", key_path]
     subprocess.run(command, check=True, capture_output=True)
     os.environ |= {
-        "RAY_USE_TLS": "1",
+        "RAY_USE_TLS": str(int(uses_tls)),
         "RAY_TLS_CA_CERT": str(certificate_path),
         "RAY_TLS_SERVER_CERT": str(certificate_path),
         "RAY_TLS_SERVER_KEY": str(key_path),
@@ -95,7 +96,8 @@ def measure_median_ms(run, repeat_count):
 
 def measure_engine(name, directory):
     start_time = time.monotonic()
-    submit_task, get_result, store_object, stop = {"dask": start_dask, "ray": start_ray}[name](directory)
+    engines = {"dask": start_dask, "ray": start_ray, "ray-plain": partial(start_ray, uses_tls=False)}
+    submit_task, get_result, store_object, stop = engines[name](directory)
     get_result(submit_task(count_bytes, b""))
     figures = {"engine": name, "start_seconds": round(time.monotonic() - start_time, 1)}
     figures["task_ms"] = measure_median_ms(lambda: get_result(submit_task(count_bytes, b"")), 51)

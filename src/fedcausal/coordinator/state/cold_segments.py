@@ -7,7 +7,7 @@ from fedcausal.coordinator.state.records import RosterState, SearchRecord, State
 
 def collect_cold_segments(state: State) -> set[str]:
     """An outage of the store must stop no official graph, running search or fit, and no next search."""
-    needed, candidates = set(state.unsealed_segments), set()
+    needed, candidates = set(state.unsealed_segments), set[str]()
     for study in map(state.select_study, state.list_study_names()):
         for is_needed, digests in _classify_evidence(study):
             (needed if is_needed else candidates).update(digests)
