@@ -26,6 +26,9 @@ Two limits are likely, and neither is confirmed by a profile:
 - With 8 client processes, a read of a search's status took 93 to 126 ms at the median. With 12 processes and half the cores for each replica, it took 17 to 19 ms, at about the same throughput. So the clients were probably saturated in the main setting.
 - With 4 cores a replica, reads that need a reader took hundreds of milliseconds, far above the roofline. The timed window began as the readers were forked, and each child builds its own scales and unpacks its own families. The searches also add tests to the same roster, which invalidates cached tests, and each child indexes them.
 
+Afterwards we timed one client. A plain request took 1.2 to 1.6 ms of CPU. In a new thread for each attempt it took 2.6 to 2.8 ms, and 3.3 to 3.8 ms with the second thread of a slow call, although starting an empty thread takes 0.08 ms.
+Reusing the threads gave 1.5 to 1.6 ms and 1.5 to 2.1 ms. The load was not measured again with that change.
+
 ## Floods
 
 Raw connections to the leader, with 300 variables. All replicas and clients shared 3 busy cores, and no flood caused an election.

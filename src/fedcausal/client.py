@@ -49,7 +49,8 @@ from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from fedcausal.protocol.study_names import check_study_name, get_selected_study
-from fedcausal.transport.balanced_connection import BalancedConnection, run_in_background
+from fedcausal.transport.background import run_in_background
+from fedcausal.transport.balanced_connection import BalancedConnection
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
 from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints

@@ -14,7 +14,7 @@ from fedcausal.coordinator.http import routing
 from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.replication.driver import Driver
 from fedcausal.transport import balanced_connection
-from fedcausal.transport.balanced_connection import run_in_background
+from fedcausal.transport.background import run_in_background
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
 from tests.support.commands import run_command

@@ -16,7 +16,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
 from fedcausal.evidence.explanation.published import decode_explanations
-from fedcausal.transport.balanced_connection import run_in_background
+from fedcausal.transport.background import run_in_background
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY

@@ -9,7 +9,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.client import Client
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
-from fedcausal.transport.balanced_connection import run_in_background
+from fedcausal.transport.background import run_in_background
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table

@@ -2,21 +2,19 @@
 
 import math
 import random
-import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent import futures
 from contextlib import suppress
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 import httpx
 from msgspec.structs import replace
 
+from fedcausal.transport.background import run_in_background
 from fedcausal.transport.connection import Connection, Credential, Request, Route
 from fedcausal.transport.witness import Witness
-
-_Result = TypeVar("_Result")
 
 # Every user may read it. Without a log position it needs no quorum, and never waits behind analysts' reads.
 _PROBE_PATH = "/v1/cluster"
@@ -35,20 +33,6 @@ _RETURN_INTERVAL = 30.0
 def shuffle_urls(urls: Sequence[str]) -> tuple[str, ...]:
     """The order is independent of `random.seed`, which all the processes of a program may share."""
     return tuple(random.SystemRandom().sample(urls, len(urls)))
-
-
-def run_in_background(function: Callable[[], _Result]) -> futures.Future[_Result]:
-    """Unlike an executor's thread, this one does not delay the process's exit if it is abandoned."""
-    future: futures.Future[_Result] = futures.Future()
-
-    def resolve_future() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=resolve_future, daemon=True).start()
-    return future
 
 
 class BalancedConnection(Connection):
