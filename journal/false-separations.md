@@ -143,6 +143,23 @@ The table has the `unresolved` pairs of 44 clinical tuning studies, on which the
 
 In 60 random networks of 15 variables, the Brier score fell from 0.29 to 0.12. Most of their few pairs with a low support still have an edge, because half of those networks have hidden causes, which no sampled graph has.
 
+## Results on unused seeds
+
+These are development studies from seed 321, without tiers, with the pooled reference on commit 571b9275. Bold figures miss a limit.
+
+| Variables, price | Studies | Clear `adjacent` | False `adjacent` | Wrong marks | Clear `separated` | False `unresolved` | Separated true edges above their bound |
+|---|---|---|---|---|---|---|---|
+| 40, run | 20 | 71% | **3 of 1,587** | 0 of 848 | 0.89% | **15.4%** | 5 of 69 |
+| 40, quarterly | 20 | 58% | 1 of 1,273 | **2 of 399** | **3.2%** | **21%** | 2 of 156 |
+| 120, run | 5 | 83% | 0 of 1,741 | 4 of 1,704 | 0.34% | 11% | 1 of 18 |
+| 120, quarterly | 5 | 75% | **2 of 1,512** | **5 of 1,151** | 0.95% | 13% | 5 of 55 |
+| 300, run | 2 | 81% | 0 of 1,635 | 1 of 1,212 | **2.0%** | 7.6% | 2 of 83 |
+| 300, quarterly | 2 | 66% | **2 of 1,297** | 0 of 748 | **6.5%** | 14% | 1 of 198 |
+
+An earlier version had 1.6% `separated` at 120 variables and the quarterly price, on seeds 301 to 303. So that limit is not reliably met.
+
+With tiers and five noise draws, BRFSS has 41 to 50 `adjacent` edges and 52 to 62 `unresolved` pairs, and NHANES 31 to 38 and 346 to 403. [The ablations](verdict-ablations.md#real-surveys) have the causes.
+
 ## What failed
 
 - Resting no mark on a separation with a probability over 0.015 removed none of the wrong marks. They come from cancellations that are exact within the noise.
