@@ -39,14 +39,18 @@ def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]
     # Its inputs stand in for a derived variable.
     is_active[list(evidence.summary.inputs)] = False
     is_unobserved = ~is_observed & is_active[:, None]
+    excluded_sets = [{variable, *np.flatnonzero(row).tolist()} for variable, row in enumerate(is_unobserved)]
     for pair, test in evidence.tests.items() if (is_unobserved & is_active).any() else ():
         if test.verdict == Verdict.DEPENDENT and not find_separating_challenge(evidence, pair):
-            for variable in islice(_list_obstacles(evidence, test, is_unobserved), 1):
+            for variable in islice(_list_obstacles(evidence, test, is_unobserved, excluded_sets), 1):
                 yield Finding(pair, UnresolvedReason.LOST_SITES, (test.key,), variable)
 
 
-def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bool_]) -> Iterator[int]:
+def _list_obstacles(
+    evidence: Evidence, test: Test, is_unobserved: NDArray[np.bool_], excluded_sets: Sequence[set[int]]
+) -> Iterator[int]:
     """`is_unobserved[a, b]`: a could be in a separator, and no site has it with b.
+    `excluded_sets[a]` has a, and each such b.
 
     If S and w separate x from y, the partial correlation of x and y given S is the product of those of w
     with each of them. An unobserved factor can be as large as 1.
@@ -57,7 +61,7 @@ def _list_obstacles(evidence: Evidence, test: Test, is_unobserved: NDArray[np.bo
     def measure_correlation(first: int, second: int, members: frozenset[int]) -> float:
         if is_unobserved[first, second]:
             return 1.0
-        observed = members.difference(is_unobserved[first].nonzero()[0].tolist(), [first])
+        observed = members - excluded_sets[first]
         return measure_correlation_norm(evidence.summary, first, second, observed, None)
 
     def measure_links(variable: int, members: frozenset[int]) -> list[float]:

@@ -75,17 +75,22 @@ class PairReporter:
     def name_key(self, key: verdicts.TestKey) -> TestKey:
         if key.given not in self._given_names:
             self._given_names[key.given] = tuple(self._names[item] for item in sorted(key.given))
-        x, y = sorted(key.pair)
+        x, y = (key.x, key.y) if key.x < key.y else (key.y, key.x)
         method: MethodName = "moment" if key.regression is None else "family"
         return TestKey(
             self._names[x], self._names[y], self._given_names[key.given], (), method, key.regression
         )
 
     def _list_pairs(self, *statuses: str) -> list[Pair]:
-        return sorted((pair for pair, item in self.skeleton.statuses.items() if item in statuses), key=sorted)
+        pairs, size = (
+            (pair for pair, item in self.skeleton.statuses.items() if item in statuses),
+            len(self._names),
+        )
+        return sorted(pairs, key=lambda pair: min(pair[0] * size + pair[1], pair[1] * size + pair[0]))
 
     def _convert_pair(self, pair: Pair) -> Pair:
-        return self._indices[min(pair)], self._indices[max(pair)]
+        x, y = self._indices[pair[0]], self._indices[pair[1]]
+        return (x, y) if x < y else (y, x)
 
     def _create_edge(self, pair: Pair, support: Support) -> Edge:
         findings = self.skeleton.findings.get(pair)

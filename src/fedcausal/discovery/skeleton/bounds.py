@@ -13,7 +13,11 @@ from fedcausal.protocol.tester import Verdict
 
 def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict[Pair, float]:
     """Return a bound on the direct effect of each pair of `separations`, which has its separating test."""
-    hidden_effects, deviations = evidence.hidden_effects, np.sqrt(evidence.residual_variances)
+    hidden_effects, deviations = (
+        evidence.hidden_effects.tolist(),
+        np.sqrt(evidence.residual_variances).tolist(),
+    )
+    shaped = set(filter(evidence.summary.has_shapes, evidence.order))
     summary, bounds, reversed_keys = evidence.summary, dict[Pair, float](), list[TestKey]()
     for (x, y), test in separations.items():
         if summary.is_fixed(y, test.key.given):
@@ -24,15 +28,15 @@ def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict
             continue
         first = evidence.parent_tests[x, y]
         bound = max(
-            test.upper + max(hidden_effects[y, x] - abs(test.effect), 0),
+            test.upper + max(hidden_effects[y][x] - abs(test.effect), 0),
             first.upper if first.verdict != Verdict.UNTESTABLE else 0,
         )
-        if summary.has_shapes(x) or summary.has_shapes(y):
+        if x in shaped or y in shaped:
             effect, error = measure_shape_effect(summary, x, y, test.key.given)
             # No profile measures the annual harmonics of a long date, so their error is 1.
             bound = max(bound, effect + parameters.INDEPENDENT_Z * error * (error < 1))
         # Conditioners that predict x shrink the partial correlation of its edge.
-        bounds[x, y] = min(float(bound / deviations[y, x]), 1.0)
+        bounds[x, y] = min(float(bound / deviations[y][x]), 1.0)
     for key, test in zip(reversed_keys, evidence.tester.run_tests(reversed_keys), strict=True):
         bounds[key.y, key.x] = test.upper
     return bounds

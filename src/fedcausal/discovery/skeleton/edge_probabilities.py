@@ -5,13 +5,15 @@ of the sampled graphs that have the edge, the tests' likelihood ratio, and the e
 hide. The last three read the same answers, so journal/false-separations.md fits their exponents together.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
 import numpy as np
 
 from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.order.sampling import compute_precedence_shares
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.verdicts import Pair, Test, compute_notable_effect
+from fedcausal.independence.family.columns import TestColumns
+from fedcausal.independence.family.verdicts import Pair, Test, compute_notable_effects
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_shape_effect
@@ -38,25 +40,22 @@ def estimate_edge_probabilities(
     summary: Summary,
     orders: Orders,
     tests: Mapping[Pair, Test],
-    repeats: Sequence[Test],
+    columns: TestColumns,
     residual_variances: Floats,
     hidden_effects: Floats,
 ) -> Floats:
     """Return [x, y] for each of `tests`. `Evidence` describes the two matrices.
 
-    `repeats` are further tests of the same pairs, from the other rounds. Each has its own privacy noise.
+    `columns` has `tests`, and then further tests of the same pairs from the other rounds. Each has its own
+    privacy noise.
     """
-    size, items = len(orders.consensus), [*tests.values(), *repeats]
-    x, y = np.array([test.key.pair for test in items]).T
-    effects, errors, noise_errors, misfits = np.abs(
-        [(test.effect, test.error, test.noise_error, test.lack_of_fit) for test in items]
-    ).T
+    size, (x, y, verdicts, effects, errors, noise_errors, misfits) = len(orders.consensus), columns
     cells = x * size + y
     # The tests of one pair share all errors but the noise, so those count once for all of them.
     shared_variances = (errors**2 - noise_errors**2).clip(0) + (parameters.BIAS_SHARE * misfits) ** 2
     deviations = np.sqrt(noise_errors**2 + np.bincount(cells)[cells] * shared_variances).clip(1e-6)
     # Conditioners that predict x shrink the partial correlation of its edge.
-    notable_effects = np.array([compute_notable_effect(summary, *test.key.pair) for test in items])
+    notable_effects = compute_notable_effects(summary, x, y)
     units = notable_effects * np.sqrt(residual_variances[y, x])
     ratios = _compute_likelihood_ratios(cells, effects / deviations, units / deviations)[cells[: len(tests)]]
     x, y, units = x[: len(tests)], y[: len(tests)], units[: len(tests)]
@@ -64,16 +63,20 @@ def estimate_edge_probabilities(
     has_shapes = np.array(list(map(summary.has_shapes, range(size))))
     rows = np.flatnonzero(has_shapes[x] | has_shapes[y])
     shape_effects, shape_errors = np.reshape(
-        [measure_shape_effect(summary, *items[row].key[:3]) for row in rows], (-1, 2)
+        [
+            measure_shape_effect(summary, *tests[pair].key[:3])
+            for pair in zip(x[rows].tolist(), y[rows].tolist(), strict=True)
+        ],
+        (-1, 2),
     ).T
     shape_ratios = _compute_likelihood_ratios(
         np.arange(len(rows)), shape_effects / shape_errors, units[rows] / shape_errors
     )
     ratios[rows] = (ratios[rows] + shape_ratios) / 2
-    is_dependent = np.array([test.verdict == Verdict.DEPENDENT for test in tests.values()])
+    is_dependent = verdicts[: len(tests)] == Verdict.DEPENDENT
     effect_counts = np.bincount(x, is_dependent & (effects[: len(tests)] < _MAX_COUNTED_EFFECT), size)
     rates = (effect_counts + _PRIOR_EFFECT_COUNT) / (np.bincount(x, minlength=size) + _PRIOR_VARIABLE_COUNT)
-    forward_shares = (orders.positions[:, x] < orders.positions[:, y]).mean(axis=0)
+    forward_shares = compute_precedence_shares(orders.positions)[x, y]
     hidden_ratios = (hidden_effects[y, x] / units).clip(*_HIDDEN_RATIO_RANGE)
     probabilities = np.zeros((size, size))
     probabilities[x, y] = compute_expit(

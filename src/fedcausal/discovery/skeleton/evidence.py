@@ -21,6 +21,7 @@ from fedcausal.discovery.skeleton.rivals import is_contradicted, is_predicted, r
 from fedcausal.discovery.skeleton.smaller_sets import find_nearby, list_smaller_sets
 from fedcausal.graph.bitsets import compute_closure
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.columns import TestColumns, stack_tests
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey, choose_test, compute_notable_effect
 from fedcausal.independence.moment.covariances import Floats
@@ -81,6 +82,11 @@ class Evidence:
         return tests | {test.key.pair: test for test in sorted(separations, key=lambda test: -test.upper)}
 
     @cached_property
+    def test_columns(self) -> TestColumns:
+        """The values of `tests`, for computations over all pairs."""
+        return stack_tests(self.tests.values())
+
+    @cached_property
     def moment_tests(self) -> dict[Pair, Test]:
         """The moment test of each pair given the parents of its later variable."""
         keys = [
@@ -123,15 +129,9 @@ class Evidence:
     @cached_property
     def hidden_effects(self) -> Floats:
         """[y, x]: the largest effect that the pooled matrix shows, given the parents or a similar set."""
-        uppers, positions = np.zeros((len(self.order),) * 2), self.orders.all_positions
-        for (x, y), test in self.tests.items():
-            uppers[y, x] = test.upper
-        return np.array(
-            [
-                measure_hidden_effects(self.summary, positions, y, self.parents[y], row)
-                for y, row in enumerate(uppers)
-            ]
-        )
+        uppers, columns = np.zeros((len(self.order),) * 2), self.test_columns
+        uppers[columns.y, columns.x] = columns.uppers
+        return measure_hidden_effects(self.summary, self.orders.all_positions, self.parents, uppers)
 
     @cached_property
     def edge_probabilities(self) -> Floats:
@@ -145,7 +145,12 @@ class Evidence:
             and test.error < min(2 * deciding.error, 1)
         ]
         return estimate_edge_probabilities(
-            self.summary, self.orders, self.tests, repeats, self.residual_variances, self.hidden_effects
+            self.summary,
+            self.orders,
+            self.tests,
+            self.test_columns.extend(stack_tests(repeats)),
+            self.residual_variances,
+            self.hidden_effects,
         )
 
     @cached_property

@@ -225,4 +225,4 @@ def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
 
 def _round_coefficient(value: float) -> float:
     """One site's absurd answer must not give a query that every site refuses."""
-    return round(float(np.clip(np.nan_to_num(value), -MAX_MAGNITUDE, MAX_MAGNITUDE)), 5)
+    return 0.0 if math.isnan(value) else round(min(max(float(value), -MAX_MAGNITUDE), MAX_MAGNITUDE), 5)

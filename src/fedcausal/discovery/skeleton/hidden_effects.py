@@ -6,6 +6,9 @@ improbable. Its probability is the share of the sampled orders that allow the ot
 paths cancel so closely: the test's bound over the effect that the other set shows.
 """
 
+from collections.abc import Mapping
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,22 +22,42 @@ _MAX_ADDED_COUNT = 12
 
 
 def measure_hidden_effects(
-    summary: Summary, positions: NDArray[np.int16], y: int, parents: frozenset[int], uppers: Floats
+    summary: Summary, positions: NDArray[np.int16], parents: Mapping[int, frozenset[int]], uppers: Floats
 ) -> Floats:
-    """Return by x the largest effect on `y` given `parents`, or given a probable set with one change.
+    """Return [y, x]: the largest effect on y given its `parents`, or given a probable set with one change.
 
-    `positions` are the sampled orders, and `uppers[x]` is the bound of the pair's test.
+    `positions` are the sampled orders, and `uppers[y, x]` is the bound of the pair's test.
+    """
+    hidden_effects, orders_key = np.empty(uppers.shape), positions.tobytes()
+    for y, own_uppers in enumerate(uppers):
+        effects, changed, counts = summary.results.get_value(
+            (_change_parents, orders_key, y, parents[y]),
+            partial(_change_parents, summary, positions, y, parents[y]),
+        )
+        is_probable = counts / len(positions) * own_uppers > _MIN_CANCELLATION_PROBABILITY * changed
+        hidden_effects[y] = np.maximum(effects, (changed * is_probable).max(axis=0, initial=0))
+    return hidden_effects
+
+
+def _change_parents(
+    summary: Summary, positions: NDArray[np.int16], y: int, parents: frozenset[int]
+) -> tuple[Floats, Floats, NDArray[np.uint16]]:
+    """Return by x the effect given `parents`. Also return [other set, x]: the effect given that set, and the
+    number of the sampled orders that allow it.
     """
     effects = measure_effect_norms(summary, y, parents)
     ranked = np.argsort(-effects, kind="stable")[: len(parents) + 1 + _MAX_ADDED_COUNT].tolist()
     others = [item for item in ranked if item not in parents and item != y]
-    last_positions = np.maximum(positions, positions[:, [y]])
+    last_positions, changed, all_counts = np.maximum(positions, positions[:, [y]]), [], []
     for variable in [*sorted(parents), *others[:_MAX_ADDED_COUNT]]:
         counts = (positions[:, variable, None] > last_positions).view(np.uint8).sum(axis=0, dtype=np.uint16)
-        shares = (counts if variable in parents else len(positions) - counts) / len(positions)
-        shares[variable] = 0
-        if shares.any():
-            changed = measure_effect_norms(summary, y, parents ^ {variable})
-            is_probable = shares * uppers > _MIN_CANCELLATION_PROBABILITY * changed
-            effects = np.maximum(effects, changed * is_probable)
-    return effects
+        counts = counts if variable in parents else len(positions) - counts
+        counts[variable] = 0
+        if counts.any():
+            changed.append(measure_effect_norms(summary, y, parents ^ {variable}))
+            all_counts.append(counts)
+    return (
+        effects,
+        np.reshape(changed, (-1, len(effects))),
+        np.array(all_counts, np.uint16).reshape(-1, len(effects)),
+    )

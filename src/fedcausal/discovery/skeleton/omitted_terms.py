@@ -84,6 +84,9 @@ class OmittedTerms:
                 ):
                     loadings[row] += math.copysign(_UNMEASURED_SHARE * largest, loadings[row])
         self._loadings *= np.abs(self._loadings) > _MIN_LOADING
+        self._list_given_rows = cache(
+            lambda given: [row for row, factors in enumerate(self._factors) if factors <= given]
+        )
         self._own_rows = [np.flatnonzero(column).tolist() for column in self._loadings.T]
 
     def list_fellow_effects(self, x: int, y: int) -> dict[int, frozenset[int]]:
@@ -102,9 +105,9 @@ class OmittedTerms:
 
         A test in the family of `regression` adjusts for that family's own terms.
         """
-        rows = [
-            row for row in sorted({*self._own_rows[x], *self._own_rows[y]}) if self._factors[row] <= given
-        ]
+        if not (given_rows := self._list_given_rows(given)):
+            return 0.0
+        rows = [row for row in given_rows if self._loadings[row, x] or self._loadings[row, y]]
         if rows and regression is not None:
             if self._regressions[regression].is_table:
                 return 0.0

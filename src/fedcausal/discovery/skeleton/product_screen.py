@@ -24,10 +24,11 @@ def select_screened_products(evidence: Evidence) -> dict[int, set[Pair]]:
     """Return by child the products of earlier variables. A triple's last variable is the child."""
     summary, size = evidence.summary, len(evidence.order)
     uppers, is_independent = np.zeros((size, size)), np.zeros((size, size), np.bool_)
-    for (x, y), test in evidence.tests.items():
-        if test.verdict != Verdict.UNTESTABLE and summary.inputs.keys().isdisjoint((x, y)):
-            uppers[x, y] = uppers[y, x] = abs(test.effect) + parameters.INDEPENDENT_Z * test.error
-            is_independent[x, y] = is_independent[y, x] = test.verdict == Verdict.INDEPENDENT
+    tests, derived = evidence.test_columns, list(summary.inputs)
+    is_used = (tests.verdicts != Verdict.UNTESTABLE) & ~np.isin(tests.x, derived) & ~np.isin(tests.y, derived)
+    uppers[tests.x, tests.y] = (tests.effects + parameters.INDEPENDENT_Z * tests.errors) * is_used
+    is_independent[tests.x, tests.y] = (tests.verdicts == Verdict.INDEPENDENT) & is_used
+    uppers, is_independent = uppers + uppers.T, is_independent | is_independent.T
     inputs = [item for item in range(size) if summary.is_binary(item) and not summary.has_follow_up(item)]
     ratios = 2 * summary.deviations / np.maximum(np.abs(1 - 2 * summary.prevalences), 1e-6)
     positions, bounds = np.argsort(evidence.order, kind="stable"), dict[tuple[int, ...], float]()

@@ -44,6 +44,8 @@ def measure_correlation_norm(
 ) -> float:
     """Return the norm of `compute_correlations`, or of its row `position`, which is at most the last one."""
     correlations = compute_correlations(summary, x, y, given)
+    if correlations.size == 1:
+        return abs(correlations.item())
     return float(
         compute_norm(correlations if position is None else correlations[min(position, len(correlations) - 1)])
     )
@@ -127,7 +129,6 @@ def compute_residual_variances(summary: Summary, y: int, given: Sequence[int]) -
     return np.asarray((variances / matrix.diagonal())[starts[:-1]].clip(1e-4, 1))
 
 
-@cache_results
 def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Floats:
     """Return by variable the norm of its features' partial correlations with the main features of `y`,
     given the rest of `given`.
