@@ -8,11 +8,13 @@ import sys
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.discovery.pipeline import build_graph
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.family.damping import solve_filtered
 from fedcausal.independence.inspection import Inspector
 from fedcausal.protocol.plans import iterate_derivations
@@ -110,3 +112,15 @@ def test_threads_that_share_one_heap_get_the_same_solutions():
     output = subprocess.check_output([sys.executable, "-c", SHARED_HEAP_SCRIPT], env=environment, text=True)
 
     assert output.strip() == "1"
+
+
+def test_cache_shares_a_summary_only_between_rosters_with_the_same_cohorts(reference):
+    roster, source, cache = reference.inspector.roster, reference.inspector.source, EngineCache()
+    [(first_sources, _), _] = iterate_derivations(roster)
+
+    summary = cache.load_engine(first_sources, source).summary
+    planned = cache.load_engine(roster, source)
+    smaller = cache.load_engine(replace(roster, sites=roster.sites[1:]), source)
+
+    assert planned.summary is summary and len(planned.families.designs) == 2
+    assert (len(summary.row_counts), len(smaller.summary.row_counts)) == (3, 2)
