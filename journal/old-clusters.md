@@ -17,7 +17,7 @@ variables, that is 1 to 17 hours in which three replicas tolerate no further fau
 The gate still waits 15 s for the archive, because a small cluster is then fully repaired when it votes, and its operator can go on at once.
 The backfill asks a follower first, to spare the leader's link.
 
-`benchmarks.empty_replica`, one run on one busy core: with 100,000 sealed segments of 4 kB, the replica voted after 15.9 s and lacked 84,573. The benchmark has
+`benchmarks.empty_replica`, one run on one busy core: with 100,000 sealed segments of 4 kB, the replica voted after 15.9 s and lacked 84,573; it had all, as the old gate required, after 95.3 s. The benchmark has
 a test state machine, so it omits the decoding of five years of real state (2 kB a search, or about 4 MB). The model check and the simulation cover
 the core's gate, and not this rule; `tests/replication/test_backfill.py` does.
 
