@@ -52,6 +52,8 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
+| [site-passes](site-passes.md) | The snapshot and the passes of a large site |
+| [cold-start](cold-start.md) | Starting a local cluster: imports and compilation |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
 | [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
 | [keys-of-former-replicas](keys-of-former-replicas.md) | What a cut-off or removed replica can still do |
