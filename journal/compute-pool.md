@@ -46,7 +46,7 @@ All runs gave the same 20 graphs.
 | First version | 29.3 to 31.8 s | 16.7 to 18.0 s | 16.5 to 17.7 s |
 
 That is 1.8 times, and **misses the target**. Losing a machine cost nothing, so the machines were not the limit. A profile of the leader's event loop showed little work.
-The first searches of a leader each built the verifier in a thread, for 0.27 s, because the cache fills only when a build ends; a lock now prevents that.
+The first searches of a leader each built the verifier in a thread, for 0.27 s, because the cache fills only when a build ends; a lock now prevents that. Its gain was not measured.
 
 CPU seconds of the first version give the ceiling. One machine's worker takes 24.3 s, and each of four takes 7.2 to 8.3 s, since each loads the answers itself and
 reuses less. So this workload cannot exceed about 3 times. The leader's process takes 8 to 9.5 s, which is as much as one of the four.
