@@ -21,11 +21,13 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [clinical-effects](clinical-effects.md) | Signed effects in clinical units |
 | [clocks-and-workers](clocks-and-workers.md) | Wrong clocks and stalled workers |
 | [closed-sockets](closed-sockets.md) | A closed socket that reads another file |
+| [cold-start](cold-start.md) | Starting a local cluster: imports and compilation |
 | [compaction](compaction.md) | Compaction, garbage collection and repair |
 | [compute-pool](compute-pool.md) | Searches on further machines |
 | [contingency-tables](contingency-tables.md) | Contingency tables for discrete networks |
 | [continual-release](continual-release.md) | Releasing nightly additions |
 | [coordinator-process-model](coordinator-process-model.md) | Where the coordinator computes |
+| [coordinator-speed](coordinator-speed.md) | The speed and memory of planning and searching |
 | [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
 | [decided-tests](decided-tests.md) | Finding a decided test by key |
 | [effect-tails](effect-tails.md) | Tails that a marginal invents, omits or suppresses |
@@ -35,7 +37,6 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [failover](failover.md) | Continuing within 3 s of losing the leader |
 | [false-edges-and-churn](false-edges-and-churn.md) | False edges, wrong marks and churn |
 | [false-separations](false-separations.md) | When a separation is too doubtful to publish |
-| [verdict-ablations](verdict-ablations.md) | What each check and constant of the verdicts earns |
 | [family-method](family-method.md) | The skeleton from family regressions |
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
 | [family-tables](family-tables.md) | One table for a variable and its neighbours |
@@ -52,8 +53,6 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
-| [site-passes](site-passes.md) | The snapshot and the passes of a large site |
-| [cold-start](cold-start.md) | Starting a local cluster: imports and compilation |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
 | [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
 | [keys-of-former-replicas](keys-of-former-replicas.md) | What a cut-off or removed replica can still do |
@@ -70,6 +69,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [noise-sampler](noise-sampler.md) | The noise sampler |
 | [notifications-and-verifier](notifications-and-verifier.md) | The webhook's queue, the detached secret and the stored verifier |
 | [null-rates-and-weak-effects](null-rates-and-weak-effects.md) | Null rejections above alpha, and weak edges |
+| [old-clusters](old-clusters.md) | An empty replica in an old cluster, and the object store |
 | [omop-extraction](omop-extraction.md) | One study file for OMOP databases |
 | [order-sampling](order-sampling.md) | Sampling causal orders under a pairwise score |
 | [order-search](order-search.md) | The order search |
@@ -112,13 +112,14 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [second-site](second-site.md) | When a dependence is specific to one site |
 | [sensitivity-and-clipping](sensitivity-and-clipping.md) | Sensitivity of the Gram matrix |
 | [separators](separators.md) | When a test may remove an edge, and when it gives a mark |
-| [serving-analysts](serving-analysts.md) | Caches, forked readers, admission and balanced clients |
+| [serving-analysts](serving-analysts.md) | Serving 200 analysts |
 | [shared-answers](shared-answers.md) | Why answers are shared by tests |
 | [sign-in](sign-in.md) | Roles, sessions and the institution's certificate |
 | [simulator](simulator.md) | The simulator |
 | [site-differences](site-differences.md) | Describing variables, and finding a site that differs |
 | [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [site-history](site-history.md) | The steward's history |
+| [site-passes](site-passes.md) | The snapshot and the passes of a large site |
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
@@ -127,6 +128,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [unmodelled-terms](unmodelled-terms.md) | Wrong answers from terms that a family lacks |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
+| [verdict-ablations](verdict-ablations.md) | What each check and constant of the verdicts earns |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
 | [whole-studies](whole-studies.md) | The family method on whole studies |
 | [witnessed-log-positions](witnessed-log-positions.md) | Sites and clients witness the log |

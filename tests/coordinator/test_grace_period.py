@@ -56,7 +56,9 @@ def wait_for_computed_graph(cluster, search_id, absent_sites):
     def is_waiting():
         status = cluster.get_status(search_id)
         progress = status.progress
-        return status.roster_version and (progress.phase, progress.pending_sites) == ("site_answers", names)
+        # Between the roster's commit and the search's first progress, only `test_count` differs.
+        is_computed = status.roster_version and progress.test_count
+        return is_computed and (progress.phase, progress.pending_sites) == ("site_answers", names)
 
     names = tuple(sorted(site.name for site in absent_sites))
     wait_until(is_waiting)
