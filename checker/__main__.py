@@ -108,7 +108,7 @@ def apply_load(
     run_directory: Path,
     history: HistoryDirectory,
     duration: Annotated[float, typer.Option(help="Seconds of submissions; end all faults by then.")] = 300,
-    site_timeout: float = 10,
+    site_timeout: Annotated[float, typer.Option(help="0 uses the default rule for failed sites.")] = 10,
 ) -> None:
     """Act as the analysts of a prepared cluster whose nodes run elsewhere. SIGTERM ends `duration` early."""
     stop_requested = threading.Event()

@@ -22,6 +22,7 @@ from checker.plan import RunDirectory
 from checker.probes import Probes, record_final_status
 from checker.rollback_scenario import RollbackScenario
 from checker.scenarios import Scenarios
+from checker.site_deaths import GROWING_SITE_COUNT, SiteDeaths
 from checker.study import StudySize, prepare_run
 from checker.supervisor import Supervisor
 from checker.workload import FIRST_SEARCH_ID, Workload
@@ -32,6 +33,7 @@ Profile = Literal[
     "none",
     "mixed",
     "site_failures",
+    "site_deaths",
     "failover",
     "impaired",
     "slow_parts",
@@ -59,6 +61,7 @@ _SCENARIOS = {
     "minority_override": Scenarios.override_from_minority,
 }
 _IMPAIRED_PROFILES = (
+    "site_deaths",
     "impaired",
     "slow_parts",
     "clock_jumps",
@@ -108,6 +111,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         is_combined = options.profile == "combined"
         has_nights = is_combined or options.profile in ("nightly", "lost_additions")
         size = replace(options.size, night_count=_NIGHT_COUNT * has_nights)
+        if has_site_deaths := options.profile == "site_deaths":
+            size = replace(size, growing_site_count=GROWING_SITE_COUNT)
         plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
         # The stewards' commands run in this process.
         write_date(date_path := directory.get_date_path("stewards"))
@@ -116,7 +121,9 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
         for name in [*plan.replica_urls, *plan.lifetime_rhos]:
             supervisor.start_node(name)
-        workload = Workload(directory, recorder, options.reader_count, SITE_TIMEOUT)
+        workload = Workload(
+            directory, recorder, options.reader_count, None if has_site_deaths else SITE_TIMEOUT
+        )
         stack.callback(workload.abort)
         workload.wait_for_sites()
         workload.start_readers()
@@ -140,6 +147,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
 
         if options.profile == "failover":
             _interrupt_searches(workload, supervisor)
+        elif has_site_deaths:
+            SiteDeaths(supervisor, workload).run_steps()
         elif options.profile == "rollbacks":
             workload.start_writers()
             RollbackScenario(supervisor, workload, restart_workload).run_steps()

@@ -1,6 +1,9 @@
 """Computes a roster's graphs in one process, from the exports and without any site's answers."""
 
 import multiprocessing
+import pickle
+import subprocess
+import sys
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -133,6 +136,17 @@ def compute_references(
         yield from chain.from_iterable(executor.map(compute_graphs, chunks))
 
 
+def compute_with_earlier_release(observations: Observations, exports: Exports, graph: Json) -> Json:
+    """Run this module in the interpreter of the release that published `graph`."""
+    arguments = exports.paths, observations.rosters, observations.plan.seed, True, [("", graph)]
+    output = subprocess.check_output(
+        [observations.plan.earlier_python or sys.executable, "-m", __name__],
+        input=pickle.dumps(arguments),
+        cwd=Path(__file__).parent.parent,
+    )
+    return dict(msgspec.json.decode(output))[""]
+
+
 def _compute_graphs(
     paths: dict[str, tuple[Path, ...]],
     rosters: dict[str, Json],
@@ -152,3 +166,7 @@ def _compute_graphs(
             expected = build_graph(inspector, document.excluded_sites, document.settings, None, waiting)
             results.append((search_id, msgspec.json.decode(msgspec.json.encode(expected))))
     return results
+
+
+if __name__ == "__main__":
+    sys.stdout.buffer.write(msgspec.json.encode(_compute_graphs(*pickle.load(sys.stdin.buffer))))

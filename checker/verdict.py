@@ -21,6 +21,7 @@ from checker.promises import (
     decided_tests,
     decisions,
     disclosure,
+    grace_periods,
     graphs,
     quorum,
     records,
@@ -73,6 +74,7 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
         "P4": budget.check_budgets(observations, exports),
         "P5": chain(
             check_timelines(availability.check_availability),
+            check_timelines(grace_periods.check_grace_periods),
             check_timelines(quorum.check_quorums, exports),
             availability.check_final_status(observations),
             stored_only.check_stored_progress(observations),
@@ -141,6 +143,7 @@ def _count_events(observations: Observations) -> dict[str, int]:
         counts.update(f"exclusion/{site['reason']}" for site in status["excluded_sites"])
     counts["latest_read/labelled"] = sum(read[2]["possibly_not_latest"] for read in observations.graph_reads)
     counts["search/archived"] = len(archives.list_moved_searches(observations))
+    counts["exclusion/default_timeout"] = len(list(grace_periods.list_default_timeouts(observations)))
     counts["exchanges"] = len(observations.history.exchanges)
     counts["test_reads"] = len(observations.test_reads)
     counts.update(f"answers/{release.query['type']}" for release in observations.distinct_releases)

@@ -39,15 +39,16 @@ class Workload:
         directory: RunDirectory,
         recorder: Recorder,
         reader_count: int,
-        site_timeout: float,
+        site_timeout: float | None,
         first_search_index: int = 0,
     ) -> None:
+        """Without `site_timeout`, every search but the final one has the default rule for failed sites."""
         self._first_search_index = first_search_index
         self._credential = directory.read_credential("analyst")
         self._directory, self._plan = directory, directory.read_plan()
         self._recorder = recorder
         self._reader_count = reader_count
-        self._site_timeout = site_timeout
+        self._timeout_settings = {"site_timeout": site_timeout} if site_timeout else {}
         self._executor = ThreadPoolExecutor(reader_count + 4 + 2 * len(self._credential.urls))
         self._writers: list[Future[None]] = []
         self._readers: list[Future[None]] = []
@@ -140,7 +141,7 @@ class Workload:
     def submit_search(self, analyst: Analyst, search_id: str, settings: Json) -> None:
         # A third of the searches have the default rule for failed sites, which the earlier release lacks.
         if self._plan.earlier_python or len(self._search_ids) % 3 != 2:
-            settings = {"site_timeout": self._site_timeout} | settings
+            settings = self._timeout_settings | settings
         is_official = settings.get("kind", "official") == "official"
         # The earlier release refuses this field. Without it, a search with new settings is exploratory.
         if is_official and not self._plan.earlier_python:
@@ -153,12 +154,12 @@ class Workload:
     def try_submission(self, search_id: str, settings: Json) -> None:
         """Send a search that the cluster may refuse, and do not wait for it."""
         with closing(self.create_analyst("observer")) as analyst:
-            settings = {"site_timeout": self._site_timeout} | settings
+            settings = self._timeout_settings | settings
             analyst.retry_request("PUT", f"/v1/searches/{search_id}", settings, deadline=time.time() + 3)
 
     def set_schedule(self) -> None:
         """Its searches are exploratory, so that official ones keep the order of their one submitter."""
-        settings = {"kind": "exploratory", "site_timeout": self._site_timeout}
+        settings = {"kind": "exploratory", **self._timeout_settings}
         body = {"utc_time": time.strftime("%H:%M", time.gmtime(time.time() + 3600)), "settings": settings}
         with closing(self.create_analyst("observer")) as analyst:
             self._call_cluster(analyst, "PUT", f"/v1/schedules/{SCHEDULE_NAME}", body)
@@ -169,9 +170,14 @@ class Workload:
         return [search_id for search_id in search_ids if search_id.startswith(SCHEDULE_NAME)]
 
     def get_site_states(self) -> dict[str, str]:
+        return {site["name"]: site["state"] for site in self._list_sites()}
+
+    def count_cohorts(self, name: str) -> int:
+        return sum(len(site["cohorts"]) for site in self._list_sites() if site["name"] == name)
+
+    def _list_sites(self) -> list[Json]:
         with closing(self.create_analyst("observer")) as analyst:
-            sites = analyst.retry_request("GET", "/v1/sites", deadline=time.time() + READ_TIMEOUT)
-        return {site["name"]: site["state"] for site in sites or ()}
+            return analyst.retry_request("GET", "/v1/sites", deadline=time.time() + READ_TIMEOUT) or []
 
     def _list_searches(self, analyst: Analyst) -> list[Json]:
         deadline = time.time() + _AUDIT_TIMEOUT

@@ -10,7 +10,7 @@ import msgspec
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.operations import run_command
-from checker.reference import compute_references
+from checker.reference import compute_references, compute_with_earlier_release
 from checker.study import LINKED_GROUPS, PLANTED_VARIABLES
 from checker.wire import Json
 
@@ -24,19 +24,23 @@ def check_reference(observations: Observations, exports: Exports, job_count: int
     """The same as `fedcausal reference --seed N --roster-from GRAPH`, on the exports that the roster pins."""
     graphs, seed = observations.current_graphs, observations.plan.seed
     references = compute_references(observations, exports, graphs, seed, job_count)
-    for search_id, expected in chain(references, _compute_earlier_references(observations)):
+    for search_id, expected in chain(references, _compute_earlier_references(observations, exports)):
         graph = observations.graphs[search_id]
         names = expected | graph if search_id in graphs else expected
         if fields := [name for name in names if expected.get(name) != graph.get(name)]:
             yield f"graph {search_id} differs from the reference for {graph['roster_version']} in {fields}"
 
 
-def _compute_earlier_references(observations: Observations) -> Iterator[tuple[str, Json]]:
+def _compute_earlier_references(observations: Observations, exports: Exports) -> Iterator[tuple[str, Json]]:
     """Run the earlier release's `reference` for its last graphs, which mixed releases produced."""
     directory, plan = observations.directory, observations.plan
     search_ids = observations.graphs.keys() - observations.current_graphs.keys()
     for search_id in sorted(search_ids, key=observations.get_submission_interval)[-_EARLIER_GRAPH_COUNT:]:
         graph = observations.graphs[search_id]
+        # For a roster with a plan, the command needs a bundle, which the earlier release may not read.
+        if observations.rosters.get(graph["roster_version"], {}).get("plan"):
+            yield search_id, compute_with_earlier_release(observations, exports, graph)
+            continue
         with tempfile.TemporaryDirectory() as output_directory:
             options: list[object] = ["--output", output_directory, "--seed", plan.seed, "--no-report"]
             for name, content in (("roster-from", graph), ("settings", graph["settings"])):

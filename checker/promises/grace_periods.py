@@ -1,0 +1,36 @@
+"""P5 under the default rule: a graph lacks a site for a timeout only after 20 s without its contact."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from checker.observations import CLOCK_TOLERANCE, Observations
+
+# In seconds, from docs/rosters.md.
+GRACE_PERIOD = 20.0
+
+
+def check_grace_periods(observations: Observations) -> Iterator[str]:
+    """A wrong clock can shorten the grace period at a new leader."""
+    if any(fault.kind == "clock_jump" for fault in observations.history.faults):
+        return
+    for search_id, site in list_default_timeouts(observations):
+        start = observations.get_submission_interval(search_id)[0]
+        end = observations.last_statuses[search_id]["finished_at"]
+        if (silence := measure_silence(observations, site, start, end)) < GRACE_PERIOD - CLOCK_TOLERANCE:
+            yield f"search {search_id} excluded site {site}, which was silent for at most {silence:.1f} s"
+
+
+def list_default_timeouts(observations: Observations) -> Iterator[tuple[str, str]]:
+    """Yield each published search without `site_timeout`, with each site that timed out in it."""
+    for search_id, status in observations.last_statuses.items():
+        if status["state"] == "published" and "site_timeout" not in status["settings"]:
+            yield from (
+                (search_id, site["name"]) for site in status["excluded_sites"] if site["reason"] == "timeout"
+            )
+
+
+def measure_silence(observations: Observations, site: str, start: float, end: float) -> float:
+    """Return the site's longest time without a successful request that overlaps `start` to `end`."""
+    times = [item.start for item in observations.site_exchanges if item.actor == site and item.is_success]
+    gaps = pairwise([0.0, *(time for time in times if time < end), end])
+    return max(last - first for first, last in gaps if last >= start)

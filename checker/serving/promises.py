@@ -1,0 +1,114 @@
+"""Checks a serving run against docs/serving.md, docs/studies.md, docs/populations.md and docs/audit.md."""
+
+import io
+import math
+import re
+import zipfile
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from checker.serving.record import GUEST, OUTSIDER, POPULATIONS, USERS, Read, ServingRecord
+from checker.wire import Json
+
+# A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
+_AUDIT_WINDOW = 1.0
+# With this many digits, a number identifies one statistic.
+_STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect|estimate)":(-?\d+\.\d{7,})')
+
+
+def check_access(record: ServingRecord) -> Iterator[str]:
+    for read in record.reads:
+        is_renal = read.study == "renal"
+        if read.status == 500:
+            yield f"internal error {record.bodies[read.digest][:200]!r}: {read}"
+        if read.status != 200:
+            continue
+        if is_renal and read.resource[1].split("/")[3] in POPULATIONS:
+            yield f"a search of another study was served: {read}"
+        if is_renal and read.user == OUTSIDER:
+            yield f"a user who was never a member was served: {read}"
+        if read.is_stale:
+            continue
+        if is_renal and read.user == GUEST and _is_within(record, read, "removed", GUEST):
+            yield f"a removed member was served: {read}"
+        if _is_within(record, read, "no_quorum", read.replica_id):
+            yield f"a replica without a quorum served an unlabelled response: {read}"
+
+
+def check_responses(record: ServingRecord) -> Iterator[str]:
+    """Under one consent, every replica serves the same bytes. No concealed response has a statistic."""
+    digests: dict[tuple[str, tuple[str, str, str], str], set[str]] = defaultdict(set)
+    for read in record.reads:
+        if read.status == 200:
+            kinds = [kind for kind in ("open", "withheld") if _is_within(record, read, kind, read.study)]
+            state = "stale" if read.is_stale else next(iter(kinds), "changing")
+            digests[read.study, read.resource, state].add(read.digest)
+    statistics: dict[str, set[bytes]] = defaultdict(set)
+    for (study, resource, state), items in digests.items():
+        if state in ("open", "withheld") and len({_list_content(record.bodies[item]) for item in items}) > 1:
+            yield f"{resource} of study {study} has {len(items)} contents in the state {state}: {items}"
+        if state == "open" and "/explanation" in resource[1]:
+            statistics[study].update(*(_STATISTIC_PATTERN.findall(record.bodies[item]) for item in items))
+    if len(statistics) < 2 or not all(statistics.values()):
+        yield "the run has read no statistic of some study"
+    for (study, resource, state), items in digests.items():
+        is_concealed = state in ("withheld", "stale")
+        forbidden = {
+            value for name in statistics if is_concealed or name != study for value in statistics[name]
+        }
+        for item in items:
+            if found := [value for value in forbidden if value in record.bodies[item]]:
+                yield f"{resource} of study {study} has statistic {found[0]!r} in state {state}: {item}"
+        # These have no statistic.
+        is_public = re.search(r"/(roster|adjustment|view|edges|separations)", resource[1])
+        if (
+            is_concealed
+            and not is_public
+            and (shared := items & digests.get((study, resource, "open"), set()))
+        ):
+            yield f"{resource} of study {study} is unconcealed in the state {state}: {shared}"
+
+
+def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
+    """Each served read has one entry, unless its replica crashed just after it."""
+    yield from trail["problems"]
+    entries = Counter(
+        (item["identity"], item["replica_id"], item["method"], item["path"])
+        for item in trail["records"]
+        if item["identity"] in USERS and item["status"] == 200 and item["path"].startswith("/v1/graphs/")
+    )
+    required, permitted = Counter[tuple[str, ...]](), Counter[tuple[str, ...]]()
+    for read in record.reads:
+        key = read.user, read.replica_id, read.resource[0], read.resource[1].partition("?")[0]
+        permitted[key] += read.status in (0, 200)
+        required[key] += read.status == 200 and not any(
+            (item.kind, item.subject) == ("crash", read.replica_id)
+            and item.start - _AUDIT_WINDOW < read.end < item.end + _AUDIT_WINDOW
+            for item in record.intervals
+        )
+    for key in sorted(entries.keys() | required.keys()):
+        if not required[key] <= entries[key] <= permitted[key]:
+            yield f"{key} has {entries[key]} audit entries, expected {required[key]} to {permitted[key]}"
+
+
+def check_spending(sites: list[Json], expected_rho: float) -> Iterator[str]:
+    for site in sites:
+        if not math.isclose(site["spent_rho"], expected_rho, rel_tol=1e-6):
+            yield f"site {site['name']} has spent rho {site['spent_rho']}, expected {expected_rho}"
+
+
+def _is_within(record: ServingRecord, read: Read, kind: str, subject: str) -> bool:
+    return any(
+        (item.kind, item.subject) == (kind, subject) and item.contains(read) for item in record.intervals
+    )
+
+
+def _list_content(body: bytes) -> tuple[object, ...]:
+    """A bundle also has the sites' latest offers and ledgers, and its signature covers them."""
+    if not zipfile.is_zipfile(stream := io.BytesIO(body)):
+        return (body,)
+    pattern = re.compile(r"(answers|plans|tests|explanations|graph)\b")
+    with zipfile.ZipFile(stream) as archive:
+        return tuple(
+            sorted((item.filename, item.CRC) for item in archive.infolist() if pattern.match(item.filename))
+        )
