@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import chain, groupby
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -36,7 +37,15 @@ from fedcausal.protocol.plans import (
     start_plan,
 )
 from fedcausal.protocol.queries import CountQuery, Query
-from fedcausal.protocol.roster import Cohort, Plan, PlanRound, Roster, RosterCohort, RosterSite
+from fedcausal.protocol.roster import (
+    TEST_CODE_VERSION,
+    Cohort,
+    Plan,
+    PlanRound,
+    Roster,
+    RosterCohort,
+    RosterSite,
+)
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
@@ -44,7 +53,14 @@ from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_fa
 class _ExportInputs:
     """An `AnswerSource` and a `PlanSource`, whose noise comes from the sites' secrets for `seed`."""
 
-    def __init__(self, dictionary: Dictionary, paths: dict[str, tuple[Path, ...]], seed: int) -> None:
+    def __init__(
+        self,
+        dictionary: Dictionary,
+        paths: dict[str, tuple[Path, ...]],
+        seed: int,
+        earlier_python: str | None = None,
+    ) -> None:
+        self._earlier_python = earlier_python
         self._dictionary, self._paths, self._seed = dictionary, paths, seed
         self._answerers: dict[str, CohortAnswerer] = {}
         self._bodies: dict[str, dict[Query, bytes]] = defaultdict(dict)
@@ -57,7 +73,15 @@ class _ExportInputs:
         for (site, _), (cohort, _) in collect_cohorts(published).items():
             self._add_cohort(site, cohort)
         for sources, plan_round in iterate_derivations(published):
-            self._contents[plan_round.content_digest] = self._derive_round(sources)
+            if not self._earlier_python or plan_round.test_code_version == TEST_CODE_VERSION:
+                self._contents[plan_round.content_digest] = self._derive_round(sources)
+            elif plan_round.content_digest not in self._contents:
+                # The earlier release can read the sources of its own round.
+                earlier_sources = msgspec.to_builtins(sources)
+                content = _call_earlier_release(
+                    self._earlier_python, "_derive_content", self._paths, self._seed, earlier_sources
+                )
+                self._contents[plan_round.content_digest] = msgspec.msgpack.decode(content, type=RoundContent)
         return replace(published, sites=self._count_sites(published.sites))
 
     def plan_roster(self, published: Roster) -> Roster:
@@ -125,7 +149,12 @@ def compute_references(
     items = [item for item in graphs.items() if item[1]["roster_version"] in observations.rosters]
     items.sort(key=lambda item: item[1]["roster_version"])
     compute_graphs = partial(
-        _compute_graphs, exports.paths, observations.rosters, seed, seed == observations.plan.seed
+        _compute_graphs,
+        exports.paths,
+        observations.rosters,
+        seed,
+        seed == observations.plan.seed,
+        observations.plan.earlier_python,
     )
     if job_count == 1:
         yield from compute_graphs(items)
@@ -137,14 +166,24 @@ def compute_references(
 
 
 def compute_with_earlier_release(observations: Observations, exports: Exports, graph: Json) -> Json:
-    """Run this module in the interpreter of the release that published `graph`."""
-    arguments = exports.paths, observations.rosters, observations.plan.seed, True, [("", graph)]
-    output = subprocess.check_output(
-        [observations.plan.earlier_python or sys.executable, "-m", __name__],
-        input=pickle.dumps(arguments),
-        cwd=Path(__file__).parent.parent,
-    )
-    return dict(msgspec.json.decode(output))[""]
+    """Return the reference of `graph`, by the release that published it."""
+    plan, version = observations.plan, graph["roster_version"]
+    arguments = exports.paths, {version: observations.rosters[version]}, plan.seed, True, None, [("", graph)]
+    return dict(_call_earlier_release(str(plan.earlier_python), "_compute_graphs", *arguments))[""]
+
+
+def _call_earlier_release(python: str, function_name: str, *arguments: object) -> Any:
+    """Call a function of this module in the interpreter `python`. No value may have a type of the product."""
+    request = pickle.dumps((function_name, arguments))
+    root = Path(__file__).parent.parent
+    return pickle.loads(subprocess.check_output([python, "-m", __name__], input=request, cwd=root))
+
+
+def _derive_content(paths: dict[str, tuple[Path, ...]], seed: int, sources: Json) -> bytes:
+    roster = msgspec.convert(sources, Roster)
+    inputs = _ExportInputs(roster.dictionary, paths, seed)
+    roster = replace(inputs.repeat_roster(roster), test_code_version=TEST_CODE_VERSION)
+    return msgspec.msgpack.encode(derive_plan_round(roster, inputs, 1))
 
 
 def _compute_graphs(
@@ -152,12 +191,13 @@ def _compute_graphs(
     rosters: dict[str, Json],
     seed: int,
     keeps_plan: bool,
+    earlier_python: str | None,
     graphs: list[tuple[str, Json]],
 ) -> list[tuple[str, Json]]:
     results, inputs = [], None
     for version, group in groupby(graphs, key=lambda item: item[1]["roster_version"]):
         published = msgspec.convert(rosters[version], Roster)
-        inputs = inputs or _ExportInputs(published.dictionary, paths, seed)
+        inputs = inputs or _ExportInputs(published.dictionary, paths, seed, earlier_python)
         roster = inputs.repeat_roster(published) if keeps_plan else inputs.plan_roster(published)
         for search_id, graph in group:
             document = msgspec.convert(graph, GraphDocument)
@@ -169,4 +209,5 @@ def _compute_graphs(
 
 
 if __name__ == "__main__":
-    sys.stdout.buffer.write(msgspec.json.encode(_compute_graphs(*pickle.load(sys.stdin.buffer))))
+    _function_name, _arguments = pickle.load(sys.stdin.buffer)
+    pickle.dump(globals()[_function_name](*_arguments), sys.stdout.buffer)

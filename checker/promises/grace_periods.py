@@ -1,7 +1,7 @@
 """P5 under the default rule: a graph lacks a site for a timeout only after 20 s without its contact."""
 
+import math
 from collections.abc import Iterator
-from itertools import pairwise
 
 from checker.observations import CLOCK_TOLERANCE, Observations
 
@@ -30,7 +30,11 @@ def list_default_timeouts(observations: Observations) -> Iterator[tuple[str, str
 
 
 def measure_silence(observations: Observations, site: str, start: float, end: float) -> float:
-    """Return the site's longest time without a successful request that overlaps `start` to `end`."""
-    times = [item.start for item in observations.site_exchanges if item.actor == site and item.is_success]
-    gaps = pairwise([0.0, *(time for time in times if time < end), end])
-    return max(last - first for first, last in gaps if last >= start)
+    """Return the longest interval that overlaps `start` to `end` and contains no whole successful request."""
+    exchanges = [item for item in observations.site_exchanges if item.actor == site and item.is_success]
+    silence, next_contact = 0.0, end
+    for exchange in reversed(exchanges):
+        if next_contact >= start:
+            silence = max(silence, next_contact - exchange.start)
+        next_contact = min(next_contact, exchange.end)
+    return silence if next_contact < start else math.inf
