@@ -72,6 +72,7 @@ class ScriptedSite:
         self.choose_action = lambda batch: "answer"
         self.alter_body = lambda query, body: body
         self.answer_code_version = ANSWER_CODE_VERSION
+        self.sends_heartbeats = True
         self.lifetime_rho = 1.0
         self.held_batches = {}
         # By cohort id and round. A real site refuses a second query of a round, and this one counts it.
@@ -201,7 +202,9 @@ class ScriptedSite:
     def _serve(self):
         progress_count = 0
         while not self._stop_event.is_set():
-            poll = messages.WorkPoll(tuple(self.held_batches), progress_count)
+            poll = messages.WorkPoll(
+                tuple(self.held_batches), progress_count, sends_heartbeats=self.sends_heartbeats
+            )
             try:
                 content = self.send_message("POST", messages.WORK_PATH, poll).content
                 update = messages.decode_message(content, messages.WorkUpdate)

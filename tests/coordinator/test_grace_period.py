@@ -9,8 +9,9 @@ import pytest
 from msgspec import UNSET
 
 from fedcausal.api.endpoints import Schedule
-from fedcausal.api.site_messages import WORK_PATH, WorkPoll
+from fedcausal.api.site_messages import WORK_PATH, Requester, WorkPoll
 from fedcausal.coordinator.duties import DUTY_INTERVAL
+from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.sites import dispatch, running_clock
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
@@ -92,6 +93,22 @@ def test_site_that_returns_after_the_search_was_computed_is_in_the_graph(cluster
     assert charge_counts == [site.charge_counts for site in sites[1:]]
     assert sites[0].name not in {site.name for site in read_roster(cluster, graph).plan.rounds[0].sources}
     assert any(f"derived without {sites[0].name!r}" in note for note in graph.notes)
+
+
+def test_silent_site_without_heartbeats_is_awaited(cluster, sites, disconnect_site):
+    sites[0].sends_heartbeats, sites[0].choose_action = False, lambda batch: "hold"
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=QUORUM)
+    wait_until(lambda: sites[0].held_batches)
+    disconnect_site(sites[0], silence=10_000)
+    leader = cluster.nodes["replica-1"].get_leader()
+    queue = leader.site_service.queues[sites[0].name]
+    collector = AnswerCollector(None, leader.site_service, None, Requester("search", search_id, "analyst"))
+    assert collector.check_timeout(sites[0].name, queue.last_poll_at, "") is Readiness.PENDING
+    sites[0].choose_action = sites[1].choose_action
+    sites[0].start()
+    graph = check_graph(cluster, search_id, sites, {})
+    assert graph == compute_reference(sites, graph)
 
 
 def test_site_that_returns_during_a_derivation_is_a_source(cluster, sites, disconnect_site, monkeypatch):

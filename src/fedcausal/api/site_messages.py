@@ -450,6 +450,8 @@ class WorkPoll(msgspec.Struct, frozen=True):
     history_digest: Annotated[str, Meta(max_length=64)] | None = None
     # Shows only that the site is connected, while it is too busy to poll. The update is empty.
     is_heartbeat: bool = False
+    # False before release 0.9.0. The silence of such a site does not show that it is offline.
+    sends_heartbeats: bool = False
 
 
 class WorkBatch(msgspec.Struct, frozen=True):

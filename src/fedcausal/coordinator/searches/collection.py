@@ -132,9 +132,11 @@ class AnswerCollector:
 
     def check_timeout(self, site: str, waiting_since: float, description: str) -> Readiness | ExcludedSite:
         queue, now = self.queues[site], self.get_time()
-        if self._uses_connection and queue.is_lost(now):
+        # A site of an earlier release is silent while it downloads a batch or seals additions.
+        uses_connection = self._uses_connection and queue.sends_heartbeats
+        if uses_connection and queue.is_lost(now):
             return ExcludedSite(site, "timeout", f"the site was offline for over {RESTART_GRACE_PERIOD:g} s")
-        if self._uses_connection and queue.is_disconnected(now) and site not in self.awaited_names:
+        if uses_connection and queue.is_disconnected(now) and site not in self.awaited_names:
             return describe_disconnected_site(site)
         if not queue.check_overdue(waiting_since, self.site_timeout, now):
             return Readiness.PENDING

@@ -70,6 +70,8 @@ class SiteQueue:
         self._first_silent_at = min(self._silent_since, now)
         self.last_progress_at = float("-inf")
         self._created_at = now
+        # As the last poll states it.
+        self.sends_heartbeats = True
         self._batches: dict[str, Batch] = {}
         self._progress_count, self._boot_id = 0, ""
         self._restart_count = self._renewal_count = 0
@@ -125,7 +127,7 @@ class SiteQueue:
         if poll.boot_id and poll.boot_id == self._boot_id and poll.progress_count < self._progress_count:
             # The site abandoned this poll, and its successor has arrived first.
             return
-        self._boot_id = poll.boot_id
+        self._boot_id, self.sends_heartbeats = poll.boot_id, poll.sends_heartbeats
         has_restarted = poll.progress_count < self._progress_count
         self._restart_count += has_restarted
         if not self._batches:

@@ -169,7 +169,9 @@ class SiteAgent:
                 self._stop_event.wait(POLL_DURATION)
                 return
             held_ids, history_digest = self._held_batches.list_ids(), self._publisher.history_digest
-            poll = WorkPoll(held_ids, self._progress_count, self._boot_id, history_digest)
+            poll = WorkPoll(
+                held_ids, self._progress_count, self._boot_id, history_digest, sends_heartbeats=True
+            )
             self._polled_at = time.monotonic()
             update, refusals = self._link.poll_work(poll)
         except InputError as error:
