@@ -23,6 +23,7 @@ from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.node import Node
 
 _READER_COUNT = 12
+_MAX_LISTED_COUNT = 20
 _SEARCH_TIMEOUT = 400.0
 # A yearly export, a further study, and one price for both strata.
 _EXPECTED_RHO = 0.125 + 0.03 + 0.03
@@ -81,7 +82,7 @@ def run_and_check(
         violations = list(_check_run(directory, seed, record))
     counts = Counter(f"status {read.status}{' stale' * read.is_stale}" for read in record.reads)
     print(dict(counts + Counter(item.kind for item in record.intervals)))
-    print(f"{len(violations)} violations", *violations, sep="\n")
+    print(f"{len(violations)} violations", *violations[:_MAX_LISTED_COUNT], sep="\n")
     raise typer.Exit(int(bool(violations)))
 
 
@@ -113,7 +114,9 @@ def _check_run(directory: Path, seed: int, record: ServingRecord) -> Iterator[st
         try:
             setup.run_admin_command(directory, "graph", "download", search_id, "--study", study, "-o", output)
             setup.run_command(directory, "verify", output)
-            setup.run_command(directory, "reference", study, *options)
+            settings = json.loads((output / "graph.json").read_bytes())["settings"]
+            (output / "settings.json").write_text(json.dumps(settings))
+            setup.run_command(directory, "reference", study, *options, "--settings", output / "settings.json")
         except RuntimeError as error:
             yield str(error)
         else:

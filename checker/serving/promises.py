@@ -1,7 +1,6 @@
 """Checks a serving run against docs/serving.md, docs/studies.md, docs/populations.md and docs/audit.md."""
 
 import io
-import math
 import re
 import zipfile
 from collections import Counter, defaultdict
@@ -12,6 +11,7 @@ from checker.wire import Json
 
 # A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
 _AUDIT_WINDOW = 1.0
+_FOLLOW_UP_SHARE = 0.15
 # With this many digits, a number identifies one statistic.
 _STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect|estimate)":(-?\d+\.\d{7,})')
 
@@ -79,7 +79,8 @@ def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
     )
     required, permitted = Counter[tuple[str, ...]](), Counter[tuple[str, ...]]()
     for read in record.reads:
-        key = read.user, read.replica_id, read.resource[0], read.resource[1].partition("?")[0]
+        path = read.resource[1].partition("?")[0] + f" (study {read.study})" * (read.study != "default")
+        key = read.user, read.replica_id, read.resource[0], path
         permitted[key] += read.status in (0, 200)
         required[key] += read.status == 200 and not any(
             (item.kind, item.subject) == ("crash", read.replica_id)
@@ -91,10 +92,11 @@ def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
             yield f"{key} has {entries[key]} audit entries, expected {required[key]} to {permitted[key]}"
 
 
-def check_spending(sites: list[Json], expected_rho: float) -> Iterator[str]:
+def check_spending(sites: list[Json], price: float) -> Iterator[str]:
+    """A site pays less than `price` only for a follow-up round without families."""
     for site in sites:
-        if not math.isclose(site["spent_rho"], expected_rho, rel_tol=1e-6):
-            yield f"site {site['name']} has spent rho {site['spent_rho']}, expected {expected_rho}"
+        if not (1 - _FOLLOW_UP_SHARE) * price <= site["spent_rho"] <= price:
+            yield f"site {site['name']} has spent rho {site['spent_rho']}, for a price of {price}"
 
 
 def _is_within(record: ServingRecord, read: Read, kind: str, subject: str) -> bool:
