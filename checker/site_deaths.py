@@ -34,15 +34,15 @@ class SiteDeaths:
             supervisor.wait_and_recover(self._random.uniform(2, 9))
         self._fault_leader()
         supervisor.wait_until(lambda: not supervisor.recoveries)
-        for site, downtimes in zip(plan.growing_sites, [*self._draw_ranges(4), None], strict=True):
+        *victims, flapping_site = plan.growing_sites
+        for site, downtimes in zip(victims, self._draw_ranges(len(victims)), strict=True):
             self._add_records(site)
-            if downtimes is None:
-                self._flap_site(site)
-                continue
             self._fault_site(site, downtimes)
             supervisor.wait_and_recover(self._random.uniform(3, 12))
             if self._random.random() < 0.5:
                 self._fault_leader()
+        self._add_records(flapping_site)
+        self._flap_site(flapping_site)
         supervisor.wait_until(lambda: not supervisor.recoveries)
 
     def _draw_ranges(self, count: int) -> list[tuple[float, float]]:

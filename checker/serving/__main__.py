@@ -18,6 +18,7 @@ import typer
 from checker.serving import promises, setup
 from checker.serving.load import Load
 from checker.serving.record import POPULATIONS, SEARCH_ID, SITES, STUDIES, Interval, ServingRecord
+from checker.wire import Json
 from fedcausal.client import Client
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.node import Node
@@ -88,7 +89,7 @@ def run_and_check(
 
 def _run_search(directory: Path, study: str, search_id: str) -> None:
     """The quorum is every site, so that each site pays every price."""
-    settings = {"population": search_id} if search_id in POPULATIONS else {}
+    settings: Json = {"population": search_id} if search_id in POPULATIONS else {}
     with contextlib.closing(Client(directory / "credentials" / "admin.json", study=study)) as client:
         client.submit_search(search_id=search_id, quorum={"site_fraction": 1.0}, **settings)
         deadline = time.time() + _SEARCH_TIMEOUT

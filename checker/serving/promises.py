@@ -80,7 +80,7 @@ def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
     required, permitted = Counter[tuple[str, ...]](), Counter[tuple[str, ...]]()
     for read in record.reads:
         path = read.resource[1].partition("?")[0] + f" (study {read.study})" * (read.study != "default")
-        key = read.user, read.replica_id, read.resource[0], path
+        key: tuple[str, ...] = read.user, read.replica_id, read.resource[0], path
         permitted[key] += read.status in (0, 200)
         required[key] += read.status == 200 and not any(
             (item.kind, item.subject) == ("crash", read.replica_id)
