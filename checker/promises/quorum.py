@@ -37,9 +37,24 @@ def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]
         if _may_have_lost_variables(observations, exports, search_id, status):
             continue
         sites, settings = absent.union(observations.plan.eligible_sites), status["settings"]
+        if status["pause_reason"].startswith("a new query plan needs the official quorum"):
+            settings = _find_official_settings(observations, search_id) or settings
         baselines = sites, sites - {observations.plan.withdrawing_site}
         if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
             yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"
+
+
+def _find_official_settings(observations: Observations, search_id: str) -> Json | None:
+    """Return those of the last official search that was submitted before `search_id` was last paused."""
+    paused_at = max(
+        item.end for item, status in observations.statuses[search_id] if status["state"] == "paused"
+    )
+    earlier = [
+        status
+        for status in observations.last_statuses.values()
+        if status["settings"]["kind"] == "official" and status["submitted_at"] < paused_at
+    ]
+    return max(earlier, key=lambda status: status["submitted_at"])["settings"] if earlier else None
 
 
 def _may_have_lost_variables(

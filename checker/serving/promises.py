@@ -72,7 +72,7 @@ def check_responses(record: ServingRecord) -> Iterator[str]:
 def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
     """Each served read has one entry, unless its replica crashed just after it."""
     yield from trail["problems"]
-    entries = Counter(
+    entries = Counter[tuple[str, ...]](
         (item["identity"], item["replica_id"], item["method"], item["path"])
         for item in trail["records"]
         if item["identity"] in USERS and item["status"] == 200 and item["path"].startswith("/v1/graphs/")

@@ -38,6 +38,8 @@ CURVE_BASIS_SIZE = 8
 MAX_MAGNITUDE = 1e6
 _MIN_HINT, _MAX_WEIGHT = 1e-3, 100.0
 _MIN_PRICE = 1e-7
+# msgspec omits a default float only if it is the same object. Sites before release 0.9.0 refuse the field.
+_NO_TABLE_SHARE = 0.0
 
 _Name = Annotated[str, Meta(max_length=256)]
 _Numbers = Annotated[tuple[float, ...], Meta(max_length=1024)]
@@ -188,9 +190,11 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
     price: Price | None = None
     # The tables get this share of the query's rho and of its floor share, and the families the rest.
     tables: Annotated[tuple[Table, ...], Meta(max_length=MAX_TABLE_COUNT)] = ()
-    table_share: float = 0.0
+    table_share: float = _NO_TABLE_SHARE
 
     def __post_init__(self) -> None:
+        if not self.table_share:
+            msgspec.structs.force_setattr(self, "table_share", _NO_TABLE_SHARE)
         for family in self.packed_families:
             if not all(
                 0 <= index < len(self.features)

@@ -1,9 +1,11 @@
 """The contingency tables of a family query: their counts, sensitivity, count gate, noise floor and checks."""
 
 import math
+import pickle
 from dataclasses import dataclass, field
 from itertools import combinations, pairwise, product
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -230,3 +232,10 @@ def test_malformed_answer_is_refused(change):
     query = build_family_query([], tables=TABLES, table_share=1)
     with pytest.raises(InputError, match="answer"):
         FamilyKind().check_answer(Cohort("", (), NoisePlan()), DICTIONARY, query, {**arrays, **change})
+
+
+def test_query_without_tables_has_only_the_fields_of_earlier_releases():
+    # A new object, unlike a literal.
+    query = build_family_query([FAMILY], table_share=float("0"))
+    for item in (query, pickle.loads(pickle.dumps(query))):
+        assert b"table" not in msgspec.msgpack.encode(item) + encode_canonical(item)
