@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -44,3 +46,26 @@ def test_caller_computes_the_items_if_children_inherit_a_held_lock():
 def test_error_is_raised_in_the_caller():
     with ForkedMap(lambda item: 1 / item, range(4), 2) as computing, pytest.raises(ZeroDivisionError):
         computing.collect_results()
+
+
+def run_script(body):
+    """It returns once the script and all its children have closed their output."""
+    script = f"import os, time\nfrom fedcausal.runtime.forked_processes import ForkedMap\n{body}"
+    return subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=30).returncode
+
+
+def test_caller_exits_after_leaving_children_that_are_writing_results():
+    assert run_script("with ForkedMap(bytes, [5_000_000] * 60, 3): time.sleep(0.05)") == 0
+
+
+def test_children_exit_if_the_caller_is_killed():
+    assert run_script("with ForkedMap(time.sleep, [100] * 3, 3): os.kill(os.getpid(), 9)") == -signal.SIGKILL
+
+
+def test_truncated_result_is_computed_again():
+    class FatalValue:
+        def __reduce__(self):
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    with ForkedMap(lambda item: (bytes(item), FatalValue()), [1 << 20] * 3, 2) as computing:
+        assert [len(content) for content, _ in computing.collect_results()] == [1 << 20] * 3

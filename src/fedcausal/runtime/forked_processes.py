@@ -3,25 +3,25 @@
 import gc
 import multiprocessing
 import os
+import pickle
 import signal
 import sys
+import tempfile
 import threading
 import warnings
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ProcessPoolExecutor, ThreadPoolExecutor, wait
-from concurrent.futures.process import BrokenProcessPool
-from contextlib import suppress
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
-from typing import Any, Generic, Self, TypeVar
+from typing import IO, Any, Generic, Self, TypeVar
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
 # A waiting parent wakes up this often, so that a stall detector sees it run.
 _POLL_INTERVAL = 0.5
-
-# Set in a child only.
-_child_task: tuple[Callable[[Any], Any], Sequence[Any]]
+_INDEX_BYTES = 4
 
 
 class ForkSafeThreadPool(ThreadPoolExecutor):
@@ -45,6 +45,9 @@ class ForkedMap(Generic[ItemT, ResultT]):
     `function` must be pure, and must use no connection of the caller, and no thread pool of it other than a
     `ForkSafeThreadPool`. Only its results are pickled. The caller computes any item that no child completes,
     so a lost child costs only time, and an error is raised in the caller.
+
+    Each child writes to a file of its own, so a child can end at any moment. The shared result pipe of a
+    `ProcessPoolExecutor` would block the caller's exit if a child ended in the middle of a message.
     """
 
     def __init__(
@@ -57,49 +60,78 @@ class ForkedMap(Generic[ItemT, ResultT]):
         """After `stall_timeout` seconds without a result, the children count as stopped or deadlocked."""
         self._function, self._items, self._stall_timeout = function, items, stall_timeout
         self._process_count = min(process_count, len(items))
-        self._futures: dict[int, Future[ResultT]] = {}
-        self._executor: ProcessPoolExecutor | None = None
-        self._children: set[BaseProcess] = set()
+        self._result_files: dict[BaseProcess, IO[bytes]] = {}
+        self._stack = ExitStack()
 
     def __enter__(self) -> Self:
         # The system libraries of macOS are not safe after a fork.
         if self._process_count > 1 and sys.platform == "linux":
-            other_children = set(multiprocessing.active_children())
-            # These errors mean that the machine is out of processes or memory.
-            with suppress(OSError, BrokenProcessPool), warnings.catch_warnings():
+            # OSError means that the machine is out of processes, memory or disk space.
+            with suppress(OSError), warnings.catch_warnings():
                 warnings.filterwarnings("ignore", ".*multi-threaded, use of fork", DeprecationWarning)
-                context, task = multiprocessing.get_context("fork"), (self._function, self._items)
-                self._executor = ProcessPoolExecutor(self._process_count, context, _start_child, task)
-                for index in range(len(self._items)):
-                    self._futures[index] = self._executor.submit(_compute_item, index)
-            self._children = set(multiprocessing.active_children()) - other_children
+                self._start_children()
         return self
 
     def __exit__(self, *exception: object) -> None:
-        if self._executor:
-            self._executor.shutdown(wait=False, cancel_futures=True)
-        for child in self._children:
-            child.kill()
+        with self._stack:
+            self._stop_children()
 
     def collect_results(self) -> list[ResultT]:
-        pending, idle_count = set(self._futures.values()), 0
-        while pending and idle_count * _POLL_INTERVAL < self._stall_timeout:
-            done, pending = wait(pending, _POLL_INTERVAL)
-            idle_count = 0 if done else idle_count + 1
-        results = {
-            i: item.result() for i, item in self._futures.items() if item.done() and not item.exception()
-        }
+        self._wait_for_children()
+        self._stop_children()
+        results: dict[int, ResultT] = {}
+        for file in self._result_files.values():
+            file.seek(0)
+            # The last result of a killed child can be truncated.
+            with suppress(EOFError, pickle.UnpicklingError):
+                while True:
+                    index, result = pickle.load(file)
+                    results[index] = result
         return [results[i] if i in results else self._function(item) for i, item in enumerate(self._items)]
 
+    def _start_children(self) -> None:
+        # The children share this file's offset, which Linux advances atomically. So each index is read once.
+        with tempfile.TemporaryFile() as index_file:
+            index_file.write(b"".join(index.to_bytes(_INDEX_BYTES) for index in range(len(self._items))))
+            index_file.seek(0)
+            for _ in range(self._process_count):
+                result_file = self._stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+                child = multiprocessing.get_context("fork").Process(
+                    target=self._run_child, args=(index_file.fileno(), result_file)
+                )
+                child.start()
+                self._result_files[child] = result_file
 
-def _start_child(function: Callable[[Any], Any], items: Sequence[Any]) -> None:
-    global _child_task
-    _child_task = function, items
-    # Ctrl-C reaches the whole process group, and the parent stops its children itself.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    # A collection would write to every inherited object, and so copy its page.
-    gc.freeze()
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    def _run_child(self, index_descriptor: int, result_file: IO[bytes]) -> None:
+        try:
+            # Ctrl-C reaches the whole process group, and the parent stops its children itself.
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            # A collection would write to every inherited object, and so copy its page.
+            gc.freeze()
+            threading.Thread(target=_exit_with_parent, daemon=True).start()
+            while encoded_index := os.read(index_descriptor, _INDEX_BYTES):
+                index = int.from_bytes(encoded_index)
+                pickle.dump((index, self._function(self._items[index])), result_file)
+                result_file.flush()
+        finally:
+            # The interpreter's shutdown could wait for an inherited lock.
+            os._exit(0)
+
+    def _wait_for_children(self) -> None:
+        byte_count, idle_count = 0, 0
+        while idle_count * _POLL_INTERVAL < self._stall_timeout:
+            if not (sentinels := [child.sentinel for child in self._result_files if child.is_alive()]):
+                return
+            has_exited = bool(wait(sentinels, _POLL_INTERVAL))
+            previous_byte_count = byte_count
+            byte_count = sum(os.fstat(file.fileno()).st_size for file in self._result_files.values())
+            idle_count = 0 if has_exited or byte_count > previous_byte_count else idle_count + 1
+
+    def _stop_children(self) -> None:
+        for child in self._result_files:
+            child.kill()
+        for child in self._result_files:
+            child.join()
 
 
 def _exit_with_parent() -> None:
@@ -107,8 +139,3 @@ def _exit_with_parent() -> None:
     assert parent is not None
     parent.join()
     os._exit(1)
-
-
-def _compute_item(index: int) -> Any:
-    function, items = _child_task
-    return function(items[index])
