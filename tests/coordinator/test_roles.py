@@ -121,6 +121,7 @@ ROUTES_BY_ROLE = {
         "PUT /v1/studies/{name}",
         "PUT /v1/studies/{name}/members/{member}",
         "DELETE /v1/studies/{name}/members/{member}",
+        "POST /v1/studies/{name}/user-memberships",
         "PUT /v1/identities/{name}",
         "POST /v1/identities/{name}/reinstate",
         "DELETE /v1/identities/{name}/token",

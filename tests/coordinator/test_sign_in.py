@@ -8,13 +8,18 @@ from joserfc import jwt
 from joserfc.jwk import ECKey, KeySet, OctKey
 from msgspec.structs import replace
 
+from fedcausal.api import endpoints as api
 from fedcausal.api.sign_in import ProviderMetadata, SignInProvider, SignInSettings
+from fedcausal.api.study_endpoints import CREATE_STUDY
 from fedcausal.coordinator.http.authentication import UnauthenticatedError, authenticate_caller
 from fedcausal.coordinator.openid_connect import ProviderUser, discover_provider, validate_id_token
 from fedcausal.coordinator.state.commands.sessions import MAX_SESSION_COUNT, SetSignInProvider, StartSession
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.restoration import start_generation
 from fedcausal.protocol.errors import AuthorizationError, InputError
+from fedcausal.protocol.study_names import STUDY_HEADER
+from fedcausal.transport.tokens import hash_token
+from testbed.scripted_site import DICTIONARY
 from tests.support.commands import run_command
 
 ISSUER = "https://login.example.org"
@@ -94,6 +99,31 @@ def test_changed_settings_and_lost_writes_end_all_sessions():
     assert not state.sessions
     start_generation(state := create_state(0.0))
     assert not state.sessions and state.sign_in_provider is None
+
+
+def test_operator_changes_the_studies_of_a_signed_in_user(cluster):
+    user_name, state = "oidc/alice@example.org", cluster.nodes["replica-1"].store.state
+    CREATE_STUDY.call(cluster.admin, DICTIONARY, name="renal")
+    SetSignInProvider(PROVIDER).apply(state)
+    StartSession(hash_token("session token"), user_name, ("epidemiology",), ISSUER).apply(state)
+
+    def run_study_command(*arguments):
+        return run_command("study", *arguments, "-c", cluster.layout.get_credential_path("admin"))
+
+    def get_status_codes():
+        url, headers = cluster.admin.url + api.GET_DICTIONARY.path, {"Authorization": "Bearer session token"}
+        return [
+            cluster.http.get(url, headers=headers | {STUDY_HEADER: name}).status_code
+            for name in ("default", "renal")
+        ]
+
+    assert get_status_codes() == [200, 403]
+    run_study_command("add", "renal", user_name)
+    assert get_status_codes() == [200, 200]
+    # Without the prefix, a success would leave the user with access.
+    assert "write oidc/NAME" in run_study_command("remove", "default", "alice@example.org").stderr
+    run_study_command("remove", "default", user_name)
+    assert get_status_codes() == [403, 200]
 
 
 @pytest.mark.parametrize(

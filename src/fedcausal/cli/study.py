@@ -12,7 +12,9 @@ from fedcausal.cli.operator import AdminCredential
 study_app = typer.Typer(help="Run several studies on one cluster.", no_args_is_help=True)
 
 StudyName = Annotated[str, typer.Argument(metavar="STUDY")]
-MemberNames = Annotated[list[str], typer.Argument(metavar="MEMBER...", help="Invited sites and users.")]
+MemberNames = Annotated[
+    list[str], typer.Argument(metavar="MEMBER...", help="Invited sites and users, or oidc/USER.")
+]
 
 
 @study_app.command("create")
@@ -33,25 +35,28 @@ def create_study(
 @study_app.command("add")
 def add_members(name: StudyName, members: MemberNames, credential: AdminCredential) -> None:
     """Add sites and users. A site releases nothing until its steward approves the study."""
-    from fedcausal.api.study_endpoints import ADD_STUDY_MEMBER
-    from fedcausal.transport.connection import open_connection
-
-    connection = open_connection(credential)
-    for member in members:
-        ADD_STUDY_MEMBER.call(connection, name=name, member=member)
-        print_line(f"{member} is a member of study {name}.")
+    _set_memberships(name, members, credential, is_member=True)
 
 
 @study_app.command("remove")
 def remove_members(name: StudyName, members: MemberNames, credential: AdminCredential) -> None:
     """End a user's access to the study, or leave a site out of its new graphs."""
-    from fedcausal.api.study_endpoints import REMOVE_STUDY_MEMBER
+    _set_memberships(name, members, credential, is_member=False)
+
+
+def _set_memberships(study_name: str, members: list[str], credential: Path, is_member: bool) -> None:
+    from fedcausal.api import study_endpoints as api
+    from fedcausal.api.sign_in import USER_PREFIX
     from fedcausal.transport.connection import open_connection
 
     connection = open_connection(credential)
     for member in members:
-        REMOVE_STUDY_MEMBER.call(connection, name=name, member=member)
-        print_line(f"{member} is no member of study {name}.")
+        if member.startswith(USER_PREFIX):
+            api.SET_USER_MEMBERSHIP.call(connection, api.UserMembership(member, is_member), name=study_name)
+        else:
+            endpoint = api.ADD_STUDY_MEMBER if is_member else api.REMOVE_STUDY_MEMBER
+            endpoint.call(connection, name=study_name, member=member)
+        print_line(f"{member} is {'a' if is_member else 'no'} member of study {study_name}.")
 
 
 @study_app.command("list")

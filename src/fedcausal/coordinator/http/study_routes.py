@@ -33,6 +33,12 @@ async def remove_study_member(context: Context) -> None:
     await context.commit(SetMembership(context.path["name"], context.path["member"], is_member=False))
 
 
+@router.serve(api.SET_USER_MEMBERSHIP, Consistency.LEADER)
+async def set_user_membership(context: Context, request: api.UserMembership) -> None:
+    context.audit.detail = f"is_member={request.is_member} user_name={request.user_name}"
+    await context.commit(SetMembership(context.path["name"], request.user_name, request.is_member))
+
+
 def _describe_study(state: State) -> api.StudyStatus:
     names = [
         name

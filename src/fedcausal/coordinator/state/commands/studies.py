@@ -1,5 +1,6 @@
 """Commands that create a study and change its members. They apply to the state of the default study."""
 
+from fedcausal.api.sign_in import USER_PREFIX
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import SiteState, State, StudyState
 from fedcausal.protocol.errors import InputError, NotFoundError
@@ -38,8 +39,11 @@ class SetMembership(Command, frozen=True):
 
     def apply(self, state: State) -> None:
         name, view = self.member_name, state.select_study(self.study_name)
-        if not (name in state.identities or name in state.memberships or state.sign_in_provider):
-            raise NotFoundError(f"identity {name!r} does not exist; invite it first")
+        if not (name in state.identities or name.startswith(USER_PREFIX)):
+            raise NotFoundError(
+                f"identity {name!r} does not exist; invite it first, or write {USER_PREFIX}NAME for a user "
+                "of single sign-on"
+            )
         if name in state.sites and self.study_name == DEFAULT_STUDY and not self.is_member:
             raise InputError(f"site {name!r} keeps its budget in the default study; revoke it instead")
         names = set(state.get_memberships(name)) - {self.study_name}
