@@ -41,10 +41,6 @@ def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) 
     notes = [note for note in complete.get("notes", ()) if not note.startswith("Data check: ")]
     graph, complete = {"notes": []} | graph, complete | {"notes": notes}
     names = ("edges", "separated", "consistent_graphs")
-    if graph.get("notes") != complete.get("notes"):
-        # These compare one site's values with the other sites'.
-        notes = [note for note in complete["notes"] if not note.startswith("Data check: ")]
-        complete = complete | {"notes": notes}
     return graph.keys() == complete.keys() and all(
         are_equivalent(value, complete[name]) if name in names else value == complete[name]
         for name, value in graph.items()

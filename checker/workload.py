@@ -142,6 +142,9 @@ class Workload:
         # A third of the searches have the default rule for failed sites, which the earlier release lacks.
         if self._plan.earlier_python or len(self._search_ids) % 3 != 2:
             settings = self._timeout_settings | settings
+        # Every second search pauses if it loses any variable, as all searches of the earlier release do.
+        if not self._plan.earlier_python and len(self._search_ids) % 2:
+            settings = settings | {"quorum": settings.get("quorum", {}) | {"required_variables": ["*"]}}
         is_official = settings.get("kind", "official") == "official"
         # The earlier release refuses this field. Without it, a search with new settings is exploratory.
         if is_official and not self._plan.earlier_python:

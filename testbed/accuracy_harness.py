@@ -29,6 +29,8 @@ class Case:
     # The `time` of each is a column too, but no variable. An outcome that is not boolean is a count.
     follow_ups: tuple = ()
     dates: tuple = ()
+    # The variables that are too sparse to release. Only these may be published as latent.
+    unreleased_variables: tuple = ()
 
     def list_edges(self):
         return [tuple(word.split(">")) for word in self.edges.split()]
@@ -101,7 +103,8 @@ def find_errors(case, graph):
     An `unresolved` pair makes no claim on adjacency, so it is listed apart and is never a false edge.
     """
     dag = case.list_edges()
-    observed = [name for name in graph.variables if name not in graph.latent_variables]
+    latent_names = set(graph.latent_variables) & set(case.unreleased_variables)
+    observed = [name for name in graph.variables if name not in latent_names]
     true_pairs = {pair for pair in combinations(observed, 2) if not is_separable(dag, *pair, observed)}
     errors = {"false": [], "missed": [], "wrong_marks": [], "unresolved": []}
     for edge in graph.edges:

@@ -143,7 +143,7 @@ def create_sparse_mediator_case():
         b = add_noise(rng, 0.6 * a)
         return {"a": a, "b": hide_values(b, rng.random(row_count) < 0.9995), "c": add_noise(rng, 0.7 * b)}
 
-    return Case(generate_columns, "a>b b>c")
+    return Case(generate_columns, "a>b b>c", unreleased_variables=("b",))
 
 
 def test_mediator_that_is_too_sparse_to_release_leaves_no_adjacent_edge():

@@ -157,7 +157,18 @@ def test_missing_site_counts_as_in_its_last_roster_after_that_search_is_archived
 
 @pytest.mark.parametrize(
     ("reason", "required_variables"),
-    [("over_budget", ALL_VARIABLES), ("over_budget", ()), ("site_error", ())],
+    [
+        ("over_budget", ALL_VARIABLES),
+        ("over_budget", ()),
+        ("site_error", ()),
+        pytest.param(
+            "site_error",
+            ALL_VARIABLES,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its answer can show that a column is empty"
+            ),
+        ),
+    ],
 )
 def test_column_that_is_constant_everywhere_pauses_no_search(
     cluster, create_site, reason, required_variables
