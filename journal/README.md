@@ -125,6 +125,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [storage-growth](storage-growth.md) | Years of nightly searches |
 | [studies](studies.md) | Several studies on one cluster |
 | [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Review of the test changes of release 0.8.0 |
+| [test-changes-of-0.9.0](test-changes-of-0.9.0.md) | Audit of the test changes and the access code of 0.9.0 |
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [unmodelled-terms](unmodelled-terms.md) | Wrong answers from terms that a family lacks |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
