@@ -13,7 +13,8 @@ from fedcausal.api.endpoints import SearchProgress
 from fedcausal.coordinator.maintenance import RETENTION
 from fedcausal.coordinator.state.commands import administration, searches, sites
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_state
-from fedcausal.coordinator.state.records import OfferState, State
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.storage import packing
 from fedcausal.protocol.settings import SearchSettings
 

@@ -13,7 +13,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator import duties
 from fedcausal.coordinator.state.commands.sites import RecordOffer, RecordPresence
-from fedcausal.coordinator.state.records import OfferState
+from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge

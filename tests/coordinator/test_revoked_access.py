@@ -15,8 +15,9 @@ from fedcausal.coordinator import setup
 from fedcausal.coordinator.sites.exclusions import find_departure
 from fedcausal.coordinator.state.commands.searches import SubmitSearch
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, RecordOffer, get_offer_tag
-from fedcausal.coordinator.state.records import Identity, LedgerSegment, OfferState, SiteState, State
+from fedcausal.coordinator.state.records import Identity, State
 from fedcausal.coordinator.state.restoration import mark_restored
+from fedcausal.coordinator.state.site_records import LedgerSegment, OfferState, SiteState
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.transport.connection import read_credential, write_credential

@@ -16,7 +16,8 @@ from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
 from fedcausal.coordinator.state.commands.sites import MAX_UNOFFERED_COHORT_COUNT, AppendLedgerEntry
 from fedcausal.coordinator.state.machine import decode_state, encode_state
-from fedcausal.coordinator.state.records import LedgerSegment, SiteState, State
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.site_records import LedgerSegment, SiteState
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import CountQuery

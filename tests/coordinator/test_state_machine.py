@@ -11,9 +11,9 @@ from fedcausal.coordinator.state.machine import (
     encode_entry,
     encode_state,
 )
-from fedcausal.coordinator.state.records import OfferState
 from fedcausal.coordinator.state.restoration import mark_restored
 from fedcausal.coordinator.state.schedules import find_last_occurrence
+from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.storage import packing
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings

@@ -10,7 +10,7 @@ from fedcausal.api import site_messages as messages
 from fedcausal.coordinator.http.routing import MAX_UPLOAD_COUNT
 from fedcausal.coordinator.sites import storage_quota
 from fedcausal.coordinator.sites.storage_quota import QuotaError, StorageQuota
-from fedcausal.coordinator.state.records import CohortState, SiteState
+from fedcausal.coordinator.state.site_records import CohortState, SiteState
 from fedcausal.coordinator.storage import packing
 from fedcausal.coordinator.storage.segment_packs import encode_pack, unpack_segments
 from fedcausal.protocol.errors import InputError

@@ -13,7 +13,8 @@ from fedcausal.coordinator.state.commands.administration import ExpireUnusedData
 from fedcausal.coordinator.state.commands.rollbacks import AcceptRollback, RecordWitnessReport
 from fedcausal.coordinator.state.commands.studies import CreateStudy, SetMembership
 from fedcausal.coordinator.state.machine import CoordinatorStateMachine, encode_entry
-from fedcausal.coordinator.state.records import LedgerSegment, OfferState, State, StudyState
+from fedcausal.coordinator.state.records import State, StudyState
+from fedcausal.coordinator.state.site_records import LedgerSegment, OfferState
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError
 from fedcausal.protocol.log_position import SearchReceipt

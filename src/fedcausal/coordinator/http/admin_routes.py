@@ -8,7 +8,8 @@ from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.cluster_report import PROBE_BYTES
-from fedcausal.coordinator.http.routing import Consistency, Context, Router, has_quorum
+from fedcausal.coordinator.http.router import Consistency, Context, Router
+from fedcausal.coordinator.http.routing import has_quorum
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands import administration as commands
 from fedcausal.coordinator.state.log_history import describe_loss, describe_rollback

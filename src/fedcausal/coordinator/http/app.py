@@ -34,14 +34,8 @@ from fedcausal.coordinator.http.authentication import find_token_owner, read_tok
 from fedcausal.coordinator.http.large_responses import LargeResponses
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
-from fedcausal.coordinator.http.routing import (
-    Consistency,
-    Context,
-    Operation,
-    Router,
-    build_json_response,
-    handle_request,
-)
+from fedcausal.coordinator.http.router import Consistency, Context, Operation, Router
+from fedcausal.coordinator.http.routing import build_json_response, handle_request
 from fedcausal.coordinator.node import Node
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.study_names import DEFAULT_STUDY

@@ -2,7 +2,7 @@
 
 from fedcausal.api.audit import COPY_AUDIT_BLOCKS, LIST_AUDIT_BLOCKS, BlockPage, BlockRequest
 from fedcausal.coordinator.http.authentication import UnauthenticatedError
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 
 router = Router()
 

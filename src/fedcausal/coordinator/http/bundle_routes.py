@@ -13,7 +13,7 @@ from starlette.responses import Response, StreamingResponse
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
 from fedcausal.coordinator.http.graph_routes import build_download_headers, resolve_graph
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.bundle.archive import (
     FIRST_SIGNED_TEST_CODE_VERSION,

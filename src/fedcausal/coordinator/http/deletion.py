@@ -5,7 +5,7 @@ import msgspec
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import combine_evidence_digests, list_exclusive_rosters
 from fedcausal.coordinator.http.bundle_routes import compute_member_digests
-from fedcausal.coordinator.http.routing import Context
+from fedcausal.coordinator.http.router import Context
 from fedcausal.coordinator.state.commands.searches import DeleteSearch, check_deletable
 from fedcausal.coordinator.workers import messages
 from fedcausal.protocol.errors import InputError, UnavailableError

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedcausal.api.explanations import REQUEST_EXPLANATIONS, ExplanationsRequest, ExplanationsStatus
 from fedcausal.coordinator.explanations import find_readable_digest
 from fedcausal.coordinator.http.authentication import UnauthenticatedError
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.workers.messages import GraphReference
 from fedcausal.evidence.releases import is_recomputable

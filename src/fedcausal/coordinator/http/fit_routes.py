@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.fits.budgets import read_fit_budgets
 from fedcausal.coordinator.http.graph_routes import resolve_graph
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.state.commands.fits import SubmitFits
 from fedcausal.coordinator.state.records import FitRecord
 from fedcausal.coordinator.workers import messages

@@ -12,7 +12,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api import graph_parts
 from fedcausal.coordinator.consent import conceal_graph
 from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
-from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect

@@ -1,7 +1,7 @@
 """The endpoints for populations."""
 
 from fedcausal.api import population_endpoints as api
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.sites.exclusions import find_population_exclusion
 from fedcausal.coordinator.state.commands.populations import DefinePopulation
 from fedcausal.protocol.population_definition import parse_population

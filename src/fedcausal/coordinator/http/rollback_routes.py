@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http.authentication import authenticate_caller, find_caller
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.rollbacks import AcceptRollback, RecordWitnessReport
 from fedcausal.coordinator.state.log_history import describe_rollback, needs_report, select_lost_events

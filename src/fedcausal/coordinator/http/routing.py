@@ -1,11 +1,9 @@
 """What every request goes through: authentication, consistency, size limits and decoding."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
-from enum import Enum
-from typing import Any, TypeVar
+from typing import Any
 from urllib.parse import quote, unquote
 
 import httpx
@@ -31,12 +29,18 @@ from fedcausal.coordinator.http.bodies import (
     receive_chunk,
     stream_body,
 )
-from fedcausal.coordinator.http.study_access import authorize_study, is_study_endpoint, list_permitted_studies
+from fedcausal.coordinator.http.router import (
+    QUORUM_TIMEOUT,
+    Consistency,
+    Context,
+    Operation,
+    Priority,
+)
+from fedcausal.coordinator.http.study_access import is_study_endpoint
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.state.commands.administration import RecordRefusal
-from fedcausal.coordinator.state.commands.base import Command, ConflictError
+from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.log_history import check_no_rollback, needs_report
-from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.write_order import StaleWriteError, WriteRequest
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import (
@@ -48,8 +52,8 @@ from fedcausal.protocol.errors import (
     UnavailableError,
 )
 from fedcausal.protocol.log_position import REPORT_PATH, LogPosition
-from fedcausal.protocol.roles import Role, includes_role
-from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, qualify_search_id
+from fedcausal.protocol.roles import Role
+from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER
 from fedcausal.transport.connection import (
     IDEMPOTENCY_HEADER,
     LEADER_HEADER,
@@ -60,14 +64,11 @@ from fedcausal.transport.connection import (
 from fedcausal.transport.statements import decode_statement
 from fedcausal.transport.witness import POSITION_HEADER, REPORT_REQUIRED_STATUS, SEARCHES_HEADER
 
-DEFAULT_MAX_BODY_BYTES = 512 << 10
 # Bounds the memory of one site's request bodies. A site sends at most three at once.
 MAX_UPLOAD_COUNT = 8
 _FORWARDED_HEADER = "Fedcausal-Forwarded"
 # On a forwarded request: its `preceding_write_number`. On the response: the leader's last write.
 _WRITE_NUMBER_HEADER = "Fedcausal-Write-Number"
-# Short, so that a client moves on quickly from a replica that is cut off.
-_QUORUM_TIMEOUT = 1.5
 # In whole seconds.
 _OVERLOAD_RETRY_DELAY = 1
 
@@ -86,142 +87,6 @@ _STATUS_CODES: dict[type[FedcausalError], int] = {
     InputError: 400,
     UnavailableError: 503,
 }
-
-
-class Consistency(Enum):
-    # Only the leader serves the request.
-    LEADER = "leader"
-    # Any replica serves it, after catching up with a quorum.
-    QUORUM = "quorum"
-    # Like QUORUM, but without a quorum the replica's own state is used. It may then accept a revoked
-    # token, so the handler must serve no more than the last official graph.
-    PREFER_QUORUM = "prefer_quorum"
-    # The replica's own state is used, after an attempt to catch up if it lacks the request's position.
-    WITNESSED = "witnessed"
-    # The replica's own state is used, and the request's position is ignored.
-    LOCAL = "local"
-
-
-class Priority(Enum):
-    # An analyst waits for the response, which takes milliseconds.
-    INTERACTIVE = "interactive"
-    NORMAL = "normal"
-    # All sites send the request at about the same time.
-    BULK = "bulk"
-
-
-@dataclass
-class Context:
-    node: Node
-    # The caller's identity; empty for an endpoint that needs none.
-    caller: str
-    token_hash: str
-    path: dict[str, str]
-    headers: Mapping[str, str]
-    audit: RequestAudit
-    # False if the state may be stale: without a quorum, or after a rollback.
-    has_quorum: bool
-    # Set for the write of an analyst or admin.
-    write_request: WriteRequest | None = None
-    # The endpoint's.
-    required_role: Role | None = None
-    # That of `node` and `state`. Empty if the request is about the cluster.
-    study_name: str = ""
-
-    @property
-    def state(self) -> State:
-        return self.node.store.state
-
-    @property
-    def is_applied(self) -> bool:
-        """Whether an earlier attempt with the request's idempotency key has been applied."""
-        return self.write_request is not None and self.write_request.key in self.state.writes.request_keys
-
-    def has_role(self, role: Role) -> bool:
-        caller = find_caller(self.state, self.token_hash)
-        return caller is not None and includes_role(caller.roles, role)
-
-    def check_authorization(self) -> None:
-        """The token may have been revoked, or have expired, since the request's headers arrived."""
-        if self.required_role:
-            authorize_caller(self.state, self.token_hash, self.required_role)
-        if self.study_name:
-            authorize_study(self.node.store.cluster_state, self.token_hash, self.study_name)
-
-    def list_studies(self) -> tuple[str, ...]:
-        """Return those that the caller may read."""
-        return list_permitted_studies(self.node.store.cluster_state, self.token_hash)
-
-    def select_study(self, requested_name: str) -> None:
-        """From here on, the handler reaches no other study's state."""
-        self.study_name = authorize_study(self.state, self.token_hash, requested_name)
-        self.node = self.node.select_study(self.study_name)
-        self.audit.record_study(self.study_name)
-        self.check_search_id(self.path.get("search_id", ""))
-
-    def check_search_id(self, search_id: str) -> None:
-        qualified_id = qualify_search_id(self.node.store.study_name, search_id)
-        if self.caller in self.state.log.ambiguous_search_ids.get(qualified_id, ()):
-            raise InputError(
-                f"search id {search_id!r} is ambiguous: {self.caller!r} has seen a search with this id that "
-                "a restore or rollback lost, and the id was used again; submit a search under a new id"
-            )
-
-    async def confirm_quorum(self) -> None:
-        await self.node.store.log.read_barrier(_QUORUM_TIMEOUT)
-        self.has_quorum = True
-
-    async def commit(self, command: Command, segment: bytes | None = None) -> None:
-        """Apply the request's one command, unless a conflicting write may be newer than the request."""
-        self.check_authorization()
-        await self.node.get_leader().writer.commit(
-            command, segment, request=self.write_request, audit_entry=self.audit.build_entry()
-        )
-
-
-# Takes the context and, if the endpoint has one, the request struct. Returns a Response, JSON bytes,
-# a value to encode, or None for 204.
-Handler = Callable[..., Awaitable[Any]]
-_Handler = TypeVar("_Handler", bound=Handler)
-
-
-@dataclass(frozen=True)
-class Operation:
-    endpoint: Endpoint[Any, Any]
-    consistency: Consistency
-    max_body_bytes: int
-    priority: Priority
-    handler: Handler
-    # Programs poll it, and it returns no result of a study. The audit trail records only its refusals.
-    is_routine: bool = False
-
-    @property
-    def is_write(self) -> bool:
-        """Whether it is a user's request that can change the cluster."""
-        endpoint = self.endpoint
-        is_change = self.consistency is Consistency.LEADER or endpoint.role == "admin"
-        return is_change and endpoint.method != "GET" and endpoint.role != "site"
-
-
-class Router:
-    def __init__(self) -> None:
-        self.operations: list[Operation] = []
-
-    def serve(
-        self,
-        endpoint: Endpoint[Any, Any],
-        consistency: Consistency,
-        max_body_bytes: int = DEFAULT_MAX_BODY_BYTES,
-        priority: Priority = Priority.NORMAL,
-        is_routine: bool = False,
-    ) -> Callable[[_Handler], _Handler]:
-        def register_handler(handler: _Handler) -> _Handler:
-            self.operations.append(
-                Operation(endpoint, consistency, max_body_bytes, priority, handler, is_routine)
-            )
-            return handler
-
-        return register_handler
 
 
 async def handle_request(node: Node, operation: Operation, request: Request) -> Response:
@@ -392,7 +257,7 @@ def build_json_response(content: object, status_code: int = 200) -> Response:
 
 async def has_quorum(node: Node) -> bool:
     try:
-        await node.store.log.read_barrier(_QUORUM_TIMEOUT)
+        await node.store.log.read_barrier(QUORUM_TIMEOUT)
     except UnavailableError:
         return False
     return True
@@ -492,7 +357,7 @@ async def _build_context(
         # A stale state must not reject a token, since it may have been issued since.
         or find_caller(node.store.state, token_hash) is None
     ):
-        await node.store.log.read_barrier(_QUORUM_TIMEOUT)
+        await node.store.log.read_barrier(QUORUM_TIMEOUT)
         is_current = True
     state = node.store.state
     if position and is_current and needs_report(state.log, position):

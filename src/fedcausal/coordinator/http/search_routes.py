@@ -13,7 +13,8 @@ from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import LedgerPage, Offer
 from fedcausal.coordinator.consent import check_thresholds
 from fedcausal.coordinator.http.deletion import delete_copied_search
-from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router, build_json_response
+from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
+from fedcausal.coordinator.http.routing import build_json_response
 from fedcausal.coordinator.searches.estimate import estimate_site_costs, summarize_estimate
 from fedcausal.coordinator.sites.exclusions import find_offer_exclusion, find_study_exclusion
 from fedcausal.coordinator.state.commands import searches as commands

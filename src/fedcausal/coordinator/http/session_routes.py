@@ -8,7 +8,7 @@ from fedcausal.api import sign_in as api
 from fedcausal.api.endpoints import IdentityStatus
 from fedcausal.coordinator import openid_connect
 from fedcausal.coordinator.http.authentication import UnauthenticatedError, find_caller
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.state.commands import sessions as commands
 from fedcausal.protocol.errors import InputError, UnavailableError
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedcausal.api import site_messages as messages
 from fedcausal.api.endpoints import Endpoint, LedgerRequest
-from fedcausal.coordinator.http.routing import Consistency, Context, Priority, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
 from fedcausal.coordinator.state.commands.sites import get_offer_tag
 from fedcausal.protocol.errors import NotFoundError
 

@@ -2,7 +2,7 @@
 
 from fedcausal.api import study_endpoints as api
 from fedcausal.coordinator.http.admin_routes import MAX_DICTIONARY_BYTES, encode_dictionary
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.state.commands.studies import CreateStudy, SetMembership
 from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.dictionary import Dictionary

@@ -12,7 +12,7 @@ from starlette.staticfiles import StaticFiles
 from starlette.types import Scope
 
 import fedcausal.web
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.node import Node
 from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
 from fedcausal.protocol.errors import InputError

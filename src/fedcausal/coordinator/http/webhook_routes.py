@@ -3,7 +3,7 @@
 import httpx
 
 from fedcausal.api import webhooks as api
-from fedcausal.coordinator.http.routing import Consistency, Context, Router
+from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.notifications.conditions import Condition
 from fedcausal.coordinator.notifications.notifier import check_url, create_notification
 from fedcausal.coordinator.state.commands.webhooks import DeleteWebhook, SetWebhook

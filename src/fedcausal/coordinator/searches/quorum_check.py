@@ -15,7 +15,7 @@ from fedcausal.coordinator.searches.quorum import (
     select_required_names,
 )
 from fedcausal.coordinator.searches.site_history import SiteHistory
-from fedcausal.coordinator.state.records import OfferState
+from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster, RosterSite
 from fedcausal.protocol.settings import SearchSettings

@@ -6,7 +6,8 @@ from fedcausal.api.site_messages import (
     Offer,
     describe_version_mismatch,
 )
-from fedcausal.coordinator.state.records import SiteState, State
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.site_records import SiteState
 from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.extraction import find_study_mismatch

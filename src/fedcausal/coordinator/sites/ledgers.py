@@ -20,7 +20,7 @@ from fedcausal.api.site_messages import (
 )
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeLedgerSegments
-from fedcausal.coordinator.state.records import LedgerSegment
+from fedcausal.coordinator.state.site_records import LedgerSegment
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.encoding import check_format_version, compute_digest

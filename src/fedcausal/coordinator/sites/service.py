@@ -46,7 +46,7 @@ from fedcausal.coordinator.state.commands.sites import (
     RecordTooFewRecords,
     get_cohort,
 )
-from fedcausal.coordinator.state.records import HistoryState, OfferState, SiteState
+from fedcausal.coordinator.state.site_records import HistoryState, OfferState, SiteState
 from fedcausal.coordinator.state.store import ChangeSignal, Writer
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment

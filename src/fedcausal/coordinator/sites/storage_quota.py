@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from fedcausal.coordinator.state.records import SiteState
+from fedcausal.coordinator.state.site_records import SiteState
 from fedcausal.protocol.errors import InputError
 
 # Of the data volume's size. Its free space would make one full disk exclude sites instead of its replica.

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.official_settings import adopt_format_1_settings
-from fedcausal.coordinator.state.records import Identity, SiteState, State
+from fedcausal.coordinator.state.records import Identity, State
+from fedcausal.coordinator.state.site_records import SiteState
 from fedcausal.coordinator.state.write_order import record_refusal
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.roles import Role

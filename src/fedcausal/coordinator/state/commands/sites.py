@@ -4,14 +4,14 @@ from msgspec import field
 from msgspec.structs import asdict
 
 from fedcausal.coordinator.state.commands.base import Command, ConflictError
-from fedcausal.coordinator.state.records import (
+from fedcausal.coordinator.state.records import State
+from fedcausal.coordinator.state.site_records import (
     CohortSpending,
     CohortState,
     HistoryState,
     LedgerSegment,
     OfferState,
     SiteState,
-    State,
 )
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError

@@ -2,7 +2,8 @@
 
 from fedcausal.api.sign_in import USER_PREFIX
 from fedcausal.coordinator.state.commands.base import Command
-from fedcausal.coordinator.state.records import SiteState, State, StudyState
+from fedcausal.coordinator.state.records import State, StudyState
+from fedcausal.coordinator.state.site_records import SiteState
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.study_names import DEFAULT_STUDY, MAX_FURTHER_STUDY_COUNT, split_search_id
 
