@@ -48,6 +48,7 @@ Under 1% of the true `adjacent` edges were missing from many sampled graphs, but
 |---|---|---|
 | An edge of under 70% of the sampled graphs needs 8 standard errors (`check_sampled_graphs`) | It removed 4 of the 8 false edges, and 10 of 9,500 true ones | Yes |
 | Any edge of under 10% of them needs a dependent moment test | It lost a long season's edges, and one between two rare effects of shared causes | No |
+| Any edge of under 10% of them whose pooled partial correlation exceeds 0.2 | On munin1, 8 false edges instead of 18, but 3 of 300 graphs with exact tests lost an edge | No |
 | A parent of most sampled graphs joins the challenges if the pair's set lacks it | The last false edge of `registry`, and the one of six overlapping studies | Yes |
 
 **Marks beside unresolved edges.** With 15% latent variables and overlapping sites, 18 of 1,270 marks were wrong. Most came from a non-collider with an unresolved edge that was really a path.
@@ -74,7 +75,7 @@ A cell counts the pairs for which the check has the only finding, as pairs witho
 | `check_common_factors` | `separated` | 0 / 0 | 11 / 2 | Yes |
 | `check_block_rivals` | `separated` | 53 / 1 | 4 / 0 | Yes, for the [hard cases](hard-cases.md) of derived variables |
 | `check_derived_variables` | `separated`; `adjacent` | 20 / 4; 1 / 10 | 8 / 0; 0 / 0 | Yes |
-| `check_derived_effects` | `separated`; `adjacent` | 24 / 0; 0 / 16 | None | **No** |
+| `check_derived_effects` | `separated`; `adjacent` | 24 / 0; 0 / 16 | None | Yes. It was deleted, and restored when studies of 49 variables got 6 false edges without it, against 1 |
 | `check_selectors` | `separated`; `adjacent` | 45 / 70; 3 / 40 | 2 / 0; 0 / 0 | Yes |
 | `check_unobserved_variables` | `adjacent` | 0 / 9 | 0 / 249 | Yes: 35 / 110 with overlapping sites |
 | `check_remote_sets` | `adjacent` | 0 / 1 | None | Yes, for exact tests |
