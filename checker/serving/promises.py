@@ -1,5 +1,7 @@
 """Checks a serving run against docs/serving.md, docs/studies.md, docs/populations.md and docs/audit.md."""
 
+import base64
+import gzip
 import io
 import re
 import zipfile
@@ -12,8 +14,9 @@ from checker.wire import Json
 # A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
 _AUDIT_WINDOW = 1.0
 _FOLLOW_UP_SHARE = 0.15
+_GZIP_PATTERN = re.compile(rb"H4sI[A-Za-z0-9+/]+=*")
 # With this many digits, a number identifies one statistic.
-_STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect|estimate)":(-?\d+\.\d{7,})')
+_STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect\w*)":(-?\d+\.\d{6,})')
 
 
 def check_access(record: ServingRecord) -> Iterator[str]:
@@ -47,7 +50,7 @@ def check_responses(record: ServingRecord) -> Iterator[str]:
     for (study, resource, state), items in digests.items():
         if state in ("open", "withheld") and len({_list_content(record.bodies[item]) for item in items}) > 1:
             yield f"{resource} of study {study} has {len(items)} contents in the state {state}: {items}"
-        if state == "open" and "/explanation" in resource[1]:
+        if state == "open":
             statistics[study].update(*(_STATISTIC_PATTERN.findall(record.bodies[item]) for item in items))
     if len(statistics) < 2 or not all(statistics.values()):
         yield "the run has read no statistic of some study"
@@ -57,7 +60,8 @@ def check_responses(record: ServingRecord) -> Iterator[str]:
             value for name in statistics if is_concealed or name != study for value in statistics[name]
         }
         for item in items:
-            if found := [value for value in forbidden if value in record.bodies[item]]:
+            content = expand_body(record.bodies[item])
+            if found := [value for value in forbidden if value in content]:
                 yield f"{resource} of study {study} has statistic {found[0]!r} in state {state}: {item}"
         # These have no statistic.
         is_public = re.search(r"/(roster|adjustment|view|edges|separations)", resource[1])
@@ -97,6 +101,16 @@ def check_spending(sites: list[Json], price: float) -> Iterator[str]:
     for site in sites:
         if not (1 - _FOLLOW_UP_SHARE) * price <= site["spent_rho"] <= price:
             yield f"site {site['name']} has spent rho {site['spent_rho']}, for a price of {price}"
+
+
+def expand_body(body: bytes) -> bytes:
+    """Return the body with its archive members, and with the gzip streams that it has in Base64."""
+    if zipfile.is_zipfile(stream := io.BytesIO(body)):
+        with zipfile.ZipFile(stream) as archive:
+            return b"".join(expand_body(archive.read(name)) for name in archive.namelist())
+    if body.startswith(b"\x1f\x8b"):
+        return gzip.decompress(body)
+    return body + b"".join(expand_body(base64.b64decode(text)) for text in _GZIP_PATTERN.findall(body))
 
 
 def _is_within(record: ServingRecord, read: Read, kind: str, subject: str) -> bool:
