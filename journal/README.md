@@ -47,6 +47,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [fault-campaign-of-0.6.0](fault-campaign-of-0.6.0.md) | The fault campaign before release 0.6.0 |
 | [fault-campaign-of-0.7.0](fault-campaign-of-0.7.0.md) | Fault campaign of 0.7.0 |
 | [fault-campaign-of-0.8.0](fault-campaign-of-0.8.0.md) | Fault campaign of 0.8.0 |
+| [fault-campaign-of-0.9.0](fault-campaign-of-0.9.0.md) | Fault campaign of 0.9.0 |
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
