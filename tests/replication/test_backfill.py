@@ -1,6 +1,7 @@
 """A replica votes without the archive only while a majority holds it."""
 
 import asyncio
+import shutil
 from dataclasses import replace
 
 import pytest
@@ -85,3 +86,30 @@ async def test_voter_without_the_archive_is_no_copy_for_the_next_empty_replica(t
         await wait_until(lambda: third.get_status().is_voter)
         for replica_id in "bc":
             assert segments.keys() <= list_segment_files(cluster, replica_id)
+
+
+@run_async
+async def test_five_replicas_keep_three_holders_through_rollbacks_and_membership_changes(tmp_path, held_ids):
+    async with run_cluster(tmp_path, "abcde", EARLY_VOTE_SCHEDULE) as cluster:
+        await cluster.stop_replicas("a")
+        old_disk = shutil.copytree(tmp_path / "a", tmp_path / "old-a")
+        await cluster.start_replica("a")
+        segments = await archive_segments(cluster)
+        held_ids.update("abc")
+        await cluster.stop_replicas("ab")
+        cluster.replace_disk("a", old_disk)
+        cluster.replace_disk("b")
+        await cluster.start_replicas("ab")
+        await wait_until(lambda: all(item.get_status().is_voter for item in cluster.replicas.values()))
+        assert all(list_segment_files(cluster, replica_id).isdisjoint(segments) for replica_id in "ab")
+        leader = await cluster.wait_for_leader()
+        with pytest.raises(InputError, match="no quorum"):
+            await leader.remove_member(min(set("cde") - {cluster.find_leader_id()}))
+
+        third = await restart_empty(cluster, "c")
+        await wait_until(lambda: third._driver.is_backfilling)
+        await asyncio.sleep(1)
+        assert not third.get_status().is_voter
+        held_ids.remove("a")
+        await wait_until(lambda: third.get_status().is_voter)
+        assert segments.keys() <= list_segment_files(cluster, "a")
