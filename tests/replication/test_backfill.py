@@ -113,3 +113,28 @@ async def test_five_replicas_keep_three_holders_through_rollbacks_and_membership
         held_ids.remove("a")
         await wait_until(lambda: third.get_status().is_voter)
         assert segments.keys() <= list_segment_files(cluster, "a")
+
+
+@run_async
+async def test_forced_removal_is_refused_if_one_lost_disk_would_then_lose_the_archive(tmp_path, held_ids):
+    async with run_cluster(tmp_path, "abcde", EARLY_VOTE_SCHEDULE) as cluster:
+        segments = await archive_segments(cluster)
+        held_ids.update("ab")
+        for replica_id in "ab":
+            await wait_until(lambda: all(item.get_status().is_voter for item in cluster.replicas.values()))
+            await restart_empty(cluster, replica_id)
+        await wait_until(lambda: all(item.get_status().is_voter for item in cluster.replicas.values()))
+        await cluster.stop_replicas("cde")
+        await wait_until(lambda: not any(r.get_leadership().leader_id for r in cluster.replicas.values()))
+        holder = await cluster.start_replica("c")
+        for replica in (holder, cluster.replicas["a"]):
+            with pytest.raises(InputError, match=r"\['a', 'b'\] vote without every sealed segment"):
+                await replica.force_remove_members("de")
+
+        # After a restart, "a" votes only once it holds the archive.
+        await cluster.stop_replicas("a")
+        restarted = await cluster.start_replica("a")
+        await restarted.force_remove_members("de")
+        held_ids.remove("a")
+        await wait_until(lambda: restarted.get_status().is_voter)
+        assert segments.keys() <= list_segment_files(cluster, "a")

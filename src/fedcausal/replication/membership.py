@@ -122,6 +122,20 @@ async def _wait_for_slot(driver: Driver, slot: int) -> None:
     await result
 
 
+def _check_archive_copies(driver: Driver, remaining_ids: set[str]) -> None:
+    """A voter without the archive relies on a majority of holders, which a forced removal can end."""
+    reports = {member: driver.peers.get_presence(member) for member in sorted(remaining_ids)}
+    reports[driver.core.replica_id] = driver.build_presence()
+    lacking_ids = [key for key, item in reports.items() if item and item.is_voter and item.is_backfilling]
+    tolerated_disk_count = (len(remaining_ids) - 1) // 2
+    if tolerated_disk_count and len(remaining_ids) - len(lacking_ids) <= tolerated_disk_count:
+        raise InputError(
+            f"replicas {lacking_ids} vote without every sealed segment, so the members "
+            f"{sorted(remaining_ids)} would have too few copies. Wait until they have fetched them, "
+            "or restart them, then repeat the request"
+        )
+
+
 async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> None:
     def list_remaining() -> frozenset[str]:
         return replica_ids.intersection(driver.core.list_members())
@@ -142,6 +156,7 @@ async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> N
         )
     if driver.core.get_leader_id() is not None:
         raise InputError("the cluster has a leader, so no override is needed; remove the member through it")
+    _check_archive_copies(driver, set(driver.core.list_members()) - replica_ids - driver.core.abandoned)
     _logger.warning("operator override: replicas %s are declared gone for good", sorted(replica_ids))
     driver.core.abandon_members(replica_ids)
     await driver.wait_until(lambda: not list_remaining() or not replica_ids <= driver.core.abandoned)
