@@ -138,3 +138,22 @@ async def test_forced_removal_is_refused_if_one_lost_disk_would_then_lose_the_ar
         held_ids.remove("a")
         await wait_until(lambda: restarted.get_status().is_voter)
         assert segments.keys() <= list_segment_files(cluster, "a")
+
+
+@run_async
+async def test_repair_leaves_the_archive_to_the_backfill_before_the_boot_gate(tmp_path, held_ids):
+    """The repair task also passes the gate, so a download of the archive in it would delay the vote."""
+    async with run_cluster(tmp_path, schedule=EARLY_VOTE_SCHEDULE) as cluster:
+        segments = await archive_segments(cluster)
+        held_ids.add("a")
+        first_boot = await restart_empty(cluster, "a")
+        await wait_until(lambda: first_boot.get_status().is_voter)
+        await first_boot.wait_until_durable()
+        await cluster.stop_replicas("ac")
+        replica = await cluster.start_replica("a")
+        await wait_until(lambda: replica._driver.peers.get_presence("b"))
+        await asyncio.sleep(1)
+        assert not replica.get_status().is_voter and list_segment_files(cluster, "a").isdisjoint(segments)
+        # The backfill needs no quorum.
+        held_ids.clear()
+        await wait_until(lambda: segments.keys() <= list_segment_files(cluster, "a"))

@@ -151,6 +151,10 @@ class Maintenance:
             if self._is_gate_waiting():
                 await self._complete_gate()
                 continue
+            if missing and not self._driver.core.is_voter:
+                # The boot gate runs in this task, so it must not wait here for the archive.
+                self._driver.is_backfilling = True
+                self._driver.schedule_flush()
             if self._driver.is_backfilling:
                 missing &= self._driver.state_machine.get_live_segments().hot
             if missing:
