@@ -34,3 +34,23 @@ use up the transfers that new entries need.
 An object with a wrong hash is not deleted: a proxy's error page would look the same on every replica at once.
 
 obstore was chosen for its asyncio interface; no other client was measured. The tests use SeaweedFS 4.18. No other store, and no HTTPS endpoint, was tested.
+
+## An independent check
+
+A review of the argument found no gap in successive wipes, stale reports, ordinary membership changes, packing, expiry or backups. The check found two faults, each now with a test in `test_backfill.py`.
+
+- **A forced removal escaped the count.** Five members, two of them voters without the archive, became three with one holder, so one lost disk would have lost the archive.
+  The removal is now refused until those replicas have it or are restarted. Withdrawing their votes instead was rejected on paper: one of them may lead, and would then confirm no write.
+  A remaining member that is unreachable during the request is not checked.
+- **The vote was often not early.** The repair task also passes the gate. If it ran between the loading of the state and the gate's entry, it fetched the whole archive first,
+  and without the backfill's check of free space. A replica that does not vote yet now leaves the archive to the backfill.
+
+| Check | Result |
+|---|---|
+| 12 random schedules of wipes, old disks, restarts, seals and membership changes, on 3 or 5 replicas in one process with stalled backfills | The count held at each step, through 79 early votes and 24 membership changes. Without the majority rule, 3 of 4 schedules fail |
+| The checker's `combined` (seeds 901, 902), `archive` and `disk_wipes` (902), before the fixes | No violation in 10 early votes |
+| Three replica processes, two with SeaweedFS; each wiped once, two of them during an outage | Graphs and a bundle were unchanged, the backup had the objects, and no other file or status had the key. Only 2 segments were cold |
+| 11 searches of one roster on two compute machines, with a paused leader, a wiped leader and a killed machine | Every graph equals the reference |
+
+The checker's ordinary runs are too small to vote early, so these used a patched copy: no 15 s wait, a backfill that stalls for 12 s, and earlier seals and compactions.
+`disk_wipes` still requires every segment at the vote, which its small archive meets; the copy accepted a majority of holders instead. The deterministic simulation has only the core, and cannot reach this rule.
