@@ -14,7 +14,7 @@ It then read the code for roles, sign-in, studies, the audit trail and the OMOP 
 | `test_no_forks.py` lists three more modules | See below | Kept, with a fix and three more tests |
 
 Two defaults promise less than in 0.8.0: a search publishes and names a lost variable unless it is required, and a silent site is left out after 20 s instead of 300 s. Most coordinator tests set the earlier rules.
-The new ones have their own tests, and the checker covers both.
+The new ones have their own tests, and the checker covers both. The audit ends at commit 660826dd.
 
 ## Changes that lose nothing
 
@@ -22,6 +22,7 @@ The new ones have their own tests, and the checker covers both.
 - One test was renamed, because its measure is now called a rate ratio. Its limits are the same.
 - The checker accepts a concealed graph without its data checks, and rejects one with them. That rule had been written twice, and one copy is removed.
 - The checker judges a pause for a new query plan by the official quorum, which is the quorum that the pause names.
+- `wait_for_computed_graph` waits for a further condition, and the assertions after it are the same.
 - `test_gram_of_mostly_missing_panels_equals_integer_arithmetic` and the warm-up test follow new interfaces, with the same comparisons. The only name that left `serialized_names.txt` was that of a worker message.
 
 ## Forks
