@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 import numpy as np
 
 from fedcausal.discovery.checks.common_factors import check_common_factors
+from fedcausal.discovery.checks.determinism import check_determined_ends, check_dominant_conditioners
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.nonadditive import (
     check_higher_products,
@@ -240,4 +241,6 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_untabulated_tests,
     check_joint_causes,
     check_squares,
+    check_determined_ends,
+    check_dominant_conditioners,
 )
