@@ -6,6 +6,9 @@ import pytest
 from testbed.accuracy_harness import Case, find_errors, search_case
 
 ROW_COUNTS = (100_000, 20_000, 50_000)
+MISORDERED_CAUSE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the order puts the dominant cause after both of its effects"
+)
 
 
 def generate_graded_cause(rng, row_count, site_index):
@@ -17,7 +20,7 @@ def generate_graded_cause(rng, row_count, site_index):
     }
 
 
-@pytest.mark.parametrize("seed", [3, 6])
+@pytest.mark.parametrize("seed", [2, 3, 6])
 def test_function_of_a_cause_is_not_adjacent_to_its_other_effect(seed):
     level_counts = {"cause": ("categorical", 5), "grade": ("categorical", 3)}
     case = Case(generate_graded_cause, "cause>grade cause>symptom", level_counts)
@@ -25,7 +28,7 @@ def test_function_of_a_cause_is_not_adjacent_to_its_other_effect(seed):
 
 
 def generate_modified_effects(rng, row_count, site_index):
-    """`pathology` has an effect only in the 5% of the rows with a lesion."""
+    """`pathology` acts only where `severity` is above 0. `unrelated` prevents tables."""
     severity = rng.choice(3, row_count, p=[0.95, 0.03, 0.02])
     pathology = rng.choice(3, row_count, p=[0.6, 0.3, 0.1])
     columns = {"severity": severity, "pathology": pathology, "unrelated": rng.integers(12, size=row_count)}
@@ -36,12 +39,12 @@ def generate_modified_effects(rng, row_count, site_index):
     return columns
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An additive test omits the interaction")
-def test_effects_of_one_rare_interaction_are_not_adjacent():
+@pytest.mark.parametrize("seed", [1, pytest.param(2, marks=MISORDERED_CAUSE), 3])
+def test_effects_of_one_rare_interaction_are_not_adjacent(seed):
     level_counts = dict.fromkeys(("severity", "pathology", "block", "slowing"), ("categorical", 3))
     case = Case(
         generate_modified_effects,
         "severity>block pathology>block severity>slowing pathology>slowing",
         level_counts | {"unrelated": ("categorical", 12)},
     )
-    assert "false" not in find_errors(case, search_case(case, ROW_COUNTS).graph)
+    assert "false" not in find_errors(case, search_case(case, ROW_COUNTS, seed).graph)

@@ -19,8 +19,9 @@ from fedcausal.protocol.tester import Verdict
 _MAX_INPUT_COUNT = 4
 # Of `_compute_shared_variances`: one variable may fix the other; its interactions may imitate an edge.
 _MIN_FIXING_VARIANCE, _MIN_DOMINANT_VARIANCE = 0.6, 0.15
-# A conditioner that multiplies a test's error by this leaves only as much variance as the noise can imitate.
-_MAX_ERROR_RATIO = 10.0
+# Noise can leave a fixed variable some variance. Its test then has this many times the error of the pair's
+# own test, and can reach this z-score.
+_MAX_ERROR_RATIO, _MAX_NOISE_Z = 10.0, 12.0
 
 
 def check_determined_ends(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -42,9 +43,8 @@ def check_determined_ends(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 keys.append(TestKey(x, y, test.key.given | {rival}))
     for test in evidence.tester.run_tests(keys):
         pair = test.key.pair
-        is_determined = (
-            test.verdict == Verdict.UNTESTABLE
-            or test.error > _MAX_ERROR_RATIO * evidence.moment_tests[pair].error
+        is_determined = test.verdict == Verdict.UNTESTABLE or (
+            test.error > _MAX_ERROR_RATIO * evidence.moment_tests[pair].error and test.net_z < _MAX_NOISE_Z
         )
         if not is_determined or find_separating_challenge(evidence, pair):
             continue
@@ -72,9 +72,7 @@ def check_dominant_conditioners(evidence: Evidence) -> Iterator[Finding[TestKey]
         return
     variables, shared_variances = summary.dictionary.variables, _compute_shared_variances(summary)
     for (x, y), test in evidence.tests.items():
-        if test.verdict != Verdict.DEPENDENT or not all(
-            summary.is_categorical(end) and len(variables[end].levels) > 2 for end in (x, y)
-        ):
+        if test.verdict != Verdict.DEPENDENT or not all(map(summary.is_categorical, (x, y))):
             continue
         dominant_conditioners = [
             item
