@@ -18,9 +18,17 @@ and so is the correlate's separation from the other end. `check_dominant_conditi
 | `check_determined_ends`, with undefined tests only | 7 | 125 |
 | Both checks | 0 | 104 |
 
-The checks also make 15 falsely separated pairs `unresolved`, and 56 rightly separated ones. They have no finding in six searches of small clinical studies, and change no score of ALARM in two seeds.
+The checks also make 15 falsely separated pairs `unresolved`, and 56 rightly separated ones. Before the limit of 12 standard errors, they had no finding in six searches of small clinical studies, and changed no score of ALARM in two seeds.
 
-FINAL_TABLE
+No tuning used seed 302. Its rows were searched with two draws of the families' noise.
+
+| Seed 302, 273 true edges | False `adjacent` edges | `unresolved` pairs | Missed edges | Wrong marks |
+|---|---|---|---|---|
+| Release 0.8.0 | 13 of 82 | 2,314 | 65 | 0 of 18 |
+| Neither check | 6 of 74 | 2,106 | 58 | 0 of 88 |
+| Both checks | 1 of 58 | 2,148 | 53 | 0 of 87 |
+
+With the other draw, and before the limit of 12 standard errors, the false edges fell from 10 of 80 to 1 of 59.
 
 **Failed attempts.**
 
@@ -28,6 +36,6 @@ FINAL_TABLE
 - Doubting every test whose error grows tenfold lost true edges among continuous variables with a correlation of 0.94. The test must now also be under 12 standard errors.
 - Requiring a dependence given each further common neighbour would have removed 4 of 5 remaining false edges in seed 2, and about a third of the true ones. It was not built.
 
-**Open.** If the order puts the dominant cause after both effects, it is in no set, and the false edge stays. The remaining false edges of seed 302 were not read.
+**Open.** If the order puts the dominant cause after both effects, it is in no set, and the false edge stays. The remaining false edge of seed 302 was not read.
 
 **Tests.** `tests/accuracy/test_near_determinism.py`, with one expected failure.
