@@ -16,6 +16,7 @@ from fedcausal.queries.family.contingency import build_table_design, compute_tab
 from fedcausal.queries.family.contingency_answer import TABLE_ARRAY_NAMES, check_table_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.queries.kind import Computation, QueryKind
+from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
 
 class FamilyKind(QueryKind[FamilyQuery]):
@@ -71,15 +72,18 @@ def _compute_answer(computation: Computation[FamilyQuery], query: FamilyQuery) -
 def _compute_families(
     computation: Computation[FamilyQuery], query: FamilyQuery, mechanism: Mechanism
 ) -> Arrays:
-    design = build_design(
-        computation.dictionary,
-        computation.cohort.variable_names,
-        computation.get_answer(MarginalQuery()),
-        query,
-        mechanism.rho,
-        mechanism.floor_share / mechanism.min_record_count**2,
-        moment_answer=computation.get_answer(MomentQuery()),
-    )
+    marginal_answer, moment_answer = map(computation.get_answer, (MarginalQuery(), MomentQuery()))
+    # The pooled reference answers for many cohorts in one process.
+    with SHORT_CALL_LOCK:
+        design = build_design(
+            computation.dictionary,
+            computation.cohort.variable_names,
+            marginal_answer,
+            query,
+            mechanism.rho,
+            mechanism.floor_share / mechanism.min_record_count**2,
+            moment_answer=moment_answer,
+        )
     if not computation.get_answer(CountQuery())["noise_deviation"][0]:
         design = remove_clipping(design)
     return compute_family_answer(computation.table, design, mechanism, computation.thread_count)
