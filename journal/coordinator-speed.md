@@ -23,7 +23,10 @@ The seconds are those of the named part, before and after, from profiles of sing
 | The predictions of the pooled matrix are cached by their arguments | `registry`, challenges of the search | 2.7 | 1.6 | Yes |
 | The screen for an exclusive or sorts only the triples above its threshold | `clinical` | 1.4 | 0.2 | Yes |
 | The 20 replicates of the marks read their common records once | `registry` | 1.0 | 0.7 | Yes |
-| The matrix repair refines a subspace | 559 features | 1.5 | About 0.6 | No |
+| The matrix repair refines a subspace | 559 features | 2.0 | 0.8 | No |
+
+Reading the tests of all pairs as arrays, with the hidden effects cached for each child, stayed within the noise of the machine.
+Building the cohorts' family designs under one lock took a whole pooled pass over `consortium` from 192 to 106 s, of which the system's time fell from 108 to 39 s.
 
 The family kernel adds in another order than NumPy did. Its records are float32, and none of the three studies' plans or graphs changed.
 
@@ -48,6 +51,19 @@ A worker no longer keeps large answers that its engine has converted.
 
 Each stratum still keeps its feature matrix and five float32 matrices by variable. So memory grows with the sites times the pairs, by about 20 bytes and the features' share.
 
+## 1,000 variables
+
+The budgets of terms were fixed at 13,000, and now grow in proportion to the variables beyond 300. No study was run with both budgets, so the gain of that change by itself is unknown.
+The goal of 200 sites with 100 million rows was too large to generate here. Two smaller studies of the development generator stand in for it, with one seed each.
+
+| Study | Clear edges | `adjacent` | `separated` | False `adjacent` | Wrong marks |
+|---|---|---|---|---|---|
+| 40 sites of 400,000 rows, the default noise (seed 307) | 2,507 | 19% | 14% | 0 | 0 of 537 |
+| 200 sites with 4 million rows, 625 times the rho and a count gate of 1 (seed 7) | 2,351 | 41% | 5.7% | 3 | 4 of 804 |
+
+Neither is near the goal of 70%. The largest groups of unresolved clear edges have a family test. They are unresolved because another set leaves no dependence, or because no site has enough
+records of the pair with a possible separator. That suggests the noise and the count gate as the cause, and not the budget. A first attempt at the second study kept the count gate of 10, and 624 variables had no usable feature.
+
 ## What failed
 
 | Attempt | Result |
@@ -63,5 +79,7 @@ nothing reuses the memory, so all comparisons passed, as did a test that fills f
 
 ## What remains
 
+Two attempts to time these stages on 32 idle cores ran out of time while the sites' answers were computed in one process.
+
 The first round has two Gibbs chains in sequence, of 1 to 2 s each, and a third of the size after them. Python remains for each site (about 50 ms), for each pair (about 10 µs in each stage)
-and for each edge (about 1 ms). Without the Python, the chains and the kernels would take about 4 s on `consortium` and 6 s on `registry`.
+and for each edge (about 1 ms). Without the Python, the chains and the kernels would take an estimated 4 s on `consortium` and 6 s on `registry`.
