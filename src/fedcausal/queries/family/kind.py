@@ -72,7 +72,8 @@ def _compute_answer(computation: Computation[FamilyQuery], query: FamilyQuery) -
 def _compute_families(
     computation: Computation[FamilyQuery], query: FamilyQuery, mechanism: Mechanism
 ) -> Arrays:
-    marginal_answer, moment_answer = map(computation.get_answer, (MarginalQuery(), MomentQuery()))
+    marginal_answer = computation.get_answer(MarginalQuery())
+    moment_answer = computation.get_answer(MomentQuery())
     # The pooled reference answers for many cohorts in one process.
     with SHORT_CALL_LOCK:
         design = build_design(
