@@ -52,5 +52,5 @@ A review of the argument found no gap in successive wipes, stale reports, ordina
 | Three replica processes, two with SeaweedFS; each wiped once, two of them during an outage | Graphs and a bundle were unchanged, the backup had the objects, and no other file or status had the key. Only 2 segments were cold |
 | 11 searches of one roster on two compute machines, with a paused leader, a wiped leader and a killed machine | Every graph equals the reference |
 
-The checker's ordinary runs are too small to vote early, so these used a patched copy: no 15 s wait, a backfill that stalls for 12 s, and earlier seals and compactions.
-`disk_wipes` still requires every segment at the vote, which its small archive meets; the copy accepted a majority of holders instead. The deterministic simulation has only the core, and cannot reach this rule.
+The checker's ordinary runs rarely vote early, so these used a patched copy: no 15 s wait, a backfill that stalls for 12 s, and earlier seals and compactions.
+`disk_wipes` was written to require every segment at the vote. Unpatched, seed 902 passed, and seed 904 reported a replica that voted without 46 segments. The copy accepted a majority of holders instead, and passed both seeds. The deterministic simulation has only the core, and cannot reach this rule.
