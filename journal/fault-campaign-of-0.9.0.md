@@ -54,6 +54,7 @@ These shared 3 busy cores.
 | `upgrade` from 4c0182a, seed 902 | Two attempts timed out before any upgrade, while the old release compiled its kernels. The third had one report: the old leader called a site that was upgraded too early `not_approved`, not `other_release`. The check is unchanged |
 | 35 downloads right after a publication, each with a kill or pause of the leader or of the client's replica within 0.6 s | 22 faults preceded the end of the download. Every bundle had its explanations, and passed `verify` |
 | Two sites and a client of 0.8.0 beside replicas of 0.9.0, after the fixes | A search with all sites, a fit and `verify` passed |
+| After the fixes, on 34ae5354: `site_deaths` 908, `upgrade` from 0.8.0 910, serving 909 | No violation in 54 graphs and 9,532 serving reads |
 
 ## Finds
 
