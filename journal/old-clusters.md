@@ -54,3 +54,10 @@ A review of the argument found no gap in successive wipes, stale reports, ordina
 
 The checker's ordinary runs rarely vote early, so these used a patched copy: no 15 s wait, a backfill that stalls for 12 s, and earlier seals and compactions.
 `disk_wipes` was written to require every segment at the vote. Unpatched, seed 902 passed, and seed 904 reported a replica that voted without 46 segments. The copy accepted a majority of holders instead, and passed both seeds. The deterministic simulation has only the core, and cannot reach this rule.
+
+## The early vote was removed
+
+The fault checker's profile `disk_wipes` requires a replica to hold every live segment when it votes, and reported the early vote on seed 904.
+A patch that excused sealed segments while a majority holds them would have made that check less strict, and the rule that a replica catches up before it votes is older than the goal of one minute.
+So the boot gate waits for the whole archive again, and the membership rules and tests that only the early vote needed are gone. `experiments/early_vote.patch` restores the source.
+The cost is the 95 s above, in place of 16 s. A cluster with an object store does not fetch its cold segments, and that time was not measured.

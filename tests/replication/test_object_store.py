@@ -11,10 +11,11 @@ from fedcausal.replication import object_store
 from fedcausal.replication.interface import SegmentUnavailableError
 from testbed.object_server import age_segment_files
 from testbed.replication.cluster import Cluster, run_async, wait_until
-from tests.replication.test_backfill import EARLY_VOTE_SCHEDULE, archive_segments, restart_empty
+from tests.replication import test_maintenance
+from tests.replication.test_backfill import archive_segments, restart_empty
 from tests.replication.test_maintenance import list_segment_files
 
-SCHEDULE = replace(EARLY_VOTE_SCHEDULE, object_listing_seconds=0.5, object_scrub_seconds=1.0)
+SCHEDULE = replace(test_maintenance.SCHEDULE, object_listing_seconds=0.5, object_scrub_seconds=1.0)
 
 
 @contextlib.asynccontextmanager
@@ -79,10 +80,12 @@ async def test_outage_stops_only_reads_of_objects(tmp_path, object_server, monke
             await wait_until(lambda: all(item.get_status().is_voter for item in cluster.replicas.values()))
             age_segment_files(tmp_path / "a")
             empty = await restart_empty(cluster, "b")
-            await wait_until(lambda: empty.get_status().is_voter)
+            await wait_until(lambda: hot_digest in list_segment_files(cluster, "b"))
+            await cluster.append(b"the others continue")
             assert await empty.read_segment(hot_digest) == b"hot"
             # The peers' outage is no evidence that the segments are lost.
             assert not await empty._driver.settle_segment(min(segments)) and empty._driver.is_backfilling
+            assert not empty.get_status().is_voter
             assert later_digest in list_segment_files(cluster, "a")
             assert "object store of a is unavailable" in cluster.replicas["c"].get_status().detail
         await cluster.wait_until_healthy()

@@ -109,10 +109,7 @@ class Core:
         return self.role.get_lag(member, self._now) if isinstance(self.role, Leader) else 0.0
 
     def confirm_segments(self, applied_slot: int) -> None:
-        """Record that each segment of the state at `applied_slot` is durable here or lost on every member.
-
-        For an archived segment, a majority of other members may stand in. See `Maintenance`.
-        """
+        """Record that each segment of the state at `applied_slot` is durable here or lost on every member."""
         if self.gate_slot is not None and applied_slot >= self.gate_slot:
             self.is_voter = True
 

@@ -86,7 +86,7 @@ class Driver:
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
         self.is_backfilling = False
-        """See `Presence`."""
+        """The replica is fetching the archive after its boot, and does not vote yet."""
         self.was_disk_damaged = False
         """The log was empty or corrupt at this boot, so the boot gate hashes every segment."""
         self.storage_error: str | None = None
@@ -306,7 +306,6 @@ class Driver:
             state_format_version=self._state_format_version,
             incarnation_id=self.rollback_detector.incarnation_id,
             prefix=self.get_chosen_prefix(),
-            is_backfilling=self.is_backfilling,
             object_store_error=self.cold_segments.error,
         )
 

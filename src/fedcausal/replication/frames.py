@@ -90,8 +90,6 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     receipt: Receipt | None = None
     """For the recipient's latest report."""
     prefix: ChosenPrefix | None = None
-    is_backfilling: bool = False
-    """The sender has not fetched the archive since its boot, so it is no copy of it even if it votes."""
     object_store_error: str | None = None
 
 

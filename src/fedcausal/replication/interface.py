@@ -45,10 +45,7 @@ class LiveSegments:
     hot: frozenset[str] = frozenset()
     """A replica fetches these before it installs a snapshot."""
     archive: frozenset[str] = frozenset()
-    """A replica needs these to vote, unless a majority holds them.
-
-    Move a segment here only after `ensure_on_all_replicas`.
-    """
+    """A replica also needs these to vote. Move a segment here only after `ensure_on_all_replicas`."""
 
 
 class StateMachine(Protocol):

@@ -30,8 +30,6 @@ class MaintenanceSchedule:
     """Interval of garbage collection. A segment is deleted when two passes find it unreferenced."""
     scrub_seconds: float = 86_400.0
     """Time over which every segment is hashed once, in random order."""
-    archive_wait_seconds: float = 15.0
-    """Time for which the boot gate waits for the archive even though a majority holds it."""
     object_listing_seconds: float = 3600.0
     object_scrub_seconds: float = 30 * 86_400.0
 
@@ -183,31 +181,11 @@ class Maintenance:
         self._gate_count += 1
         driver.is_backfilling = bool(self._list_absent_segments())
         driver.schedule_flush()
-        deadline = time.monotonic() + self._schedule.archive_wait_seconds
-        while driver.is_backfilling and not (time.monotonic() > deadline and self._has_majority_archive()):
+        while driver.is_backfilling:
             await asyncio.sleep(_GATE_POLL_SECONDS)
         self.update_missing_segments()
         core.confirm_segments(slot)
         driver.schedule_flush()
-
-    def _has_majority_archive(self) -> bool:
-        """Return whether a majority of the members, without this one, each hold every segment.
-
-        A replica thus votes only if it, or a majority, holds the archive. So the members that hold it and
-        those that do not vote are always a majority, and a minority of bad disks leaves a copy.
-        """
-        driver, members = self._driver, self._driver.core.list_members()
-        own_version = driver.build_presence().state_format_version
-        holders = [
-            presence
-            for presence in map(driver.peers.get_presence, members)
-            if presence
-            and presence.is_voter
-            and not (presence.is_backfilling or presence.missing_segment_count)
-            # A leader of an earlier release would count this replica as a copy in a membership change.
-            and presence.state_format_version >= own_version
-        ]
-        return 2 * len(holders) > len(members)
 
     def _list_absent_segments(self) -> frozenset[str]:
         driver = self._driver

@@ -79,15 +79,11 @@ async def _contact_replica(driver: Driver, replica_id: str, address: str) -> Non
 
 
 def _check_quorum(driver: Driver, current: Membership, changed: Membership) -> None:
-    """A member that is catching up counts for nothing: it needs a leader, so no leader may need it.
-
-    Nor does a voter that still lacks archived segments, or two changes could remove their last copy.
-    """
-    standings = {} if driver.is_backfilling else {driver.core.replica_id: driver.core.get_standing()}
+    """A member that is catching up counts for nothing: it needs a leader, so no leader may need it."""
+    standings = {driver.core.replica_id: driver.core.get_standing()}
     for member in changed.addresses:
         is_new = member not in current.addresses
-        presence = driver.peers.get_presence(member)
-        if presence is not None and ((presence.is_voter and not presence.is_backfilling) or is_new):
+        if (presence := driver.peers.get_presence(member)) is not None and (presence.is_voter or is_new):
             standings[member] = Standing(0, presence.is_voter, has_lost_data=is_new)
     if not is_quorum(changed.addresses, standings, frozenset()):
         voters = sorted(
@@ -122,20 +118,6 @@ async def _wait_for_slot(driver: Driver, slot: int) -> None:
     await result
 
 
-def _check_archive_copies(driver: Driver, remaining_ids: set[str]) -> None:
-    """A voter without the archive relies on a majority of holders, which a forced removal can end."""
-    reports = {member: driver.peers.get_presence(member) for member in sorted(remaining_ids)}
-    reports[driver.core.replica_id] = driver.build_presence()
-    lacking_ids = [key for key, item in reports.items() if item and item.is_voter and item.is_backfilling]
-    tolerated_disk_count = (len(remaining_ids) - 1) // 2
-    if tolerated_disk_count and len(remaining_ids) - len(lacking_ids) <= tolerated_disk_count:
-        raise InputError(
-            f"replicas {lacking_ids} vote without every sealed segment, so the members "
-            f"{sorted(remaining_ids)} would have too few copies. Wait until they have fetched them, "
-            "or restart them, then repeat the request"
-        )
-
-
 async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> None:
     def list_remaining() -> frozenset[str]:
         return replica_ids.intersection(driver.core.list_members())
@@ -156,7 +138,6 @@ async def force_remove_members(driver: Driver, replica_ids: frozenset[str]) -> N
         )
     if driver.core.get_leader_id() is not None:
         raise InputError("the cluster has a leader, so no override is needed; remove the member through it")
-    _check_archive_copies(driver, set(driver.core.list_members()) - replica_ids - driver.core.abandoned)
     _logger.warning("operator override: replicas %s are declared gone for good", sorted(replica_ids))
     driver.core.abandon_members(replica_ids)
     await driver.wait_until(lambda: not list_remaining() or not replica_ids <= driver.core.abandoned)

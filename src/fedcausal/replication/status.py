@@ -43,7 +43,7 @@ def _list_faults(driver: Driver, peer_ids: list[str]) -> Iterator[str]:
     elif core.gate_slot is None:
         yield "catching up: this needs a majority of other voters, or every member"
     elif not core.is_voter:
-        yield "this replica votes once it holds every recent segment, and it or a majority the others"
+        yield "this replica votes once it holds every segment"
     elif core.get_leader_id() is None:
         yield "no leader"
     if core.log.has_lost_data and core.list_members():
