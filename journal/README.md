@@ -132,6 +132,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [verdict-ablations](verdict-ablations.md) | What each check and constant of the verdicts earns |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
+| [whole-run-timings](whole-run-timings.md) | Timings of the whole run, by release |
 | [whole-studies](whole-studies.md) | The family method on whole studies |
 | [witnessed-log-positions](witnessed-log-positions.md) | Sites and clients witness the log |
 | [yardsticks](yardsticks.md) | Yardsticks for dense and real data |
