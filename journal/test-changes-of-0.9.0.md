@@ -55,3 +55,8 @@ Such names now travel in a request body, and other unknown names are refused. Te
 Reading found no defect in the roles, expiry, the validation of ID tokens, the keys of the shared caches, or the secrets in the audit trail and the logs.
 Names with quotes, backslashes, comments and line breaks stayed one literal or identifier in the OMOP query of both dialects.
 A change of a user's groups takes effect only at the next sign-in, and a backup holds the webhook's URL. The manual states both.
+
+## After the audit
+
+The serving check's pattern has `estimate` again; no run has used it since. The tests of the early vote left with [that mechanism](old-clusters.md#the-early-vote-was-removed).
+Their successor requires that an empty replica does not vote before it holds the archive, and the object store's outage test now requires the same. Nobody has checked those two independently.

@@ -16,7 +16,7 @@ _AUDIT_WINDOW = 1.0
 _FOLLOW_UP_SHARE = 0.15
 _GZIP_PATTERN = re.compile(rb"H4sI[A-Za-z0-9+/]+=*")
 # With this many digits, a number identifies one statistic.
-_STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect\w*)":(-?\d+\.\d{6,})')
+_STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect\w*|estimate)":(-?\d+\.\d{6,})')
 
 
 def check_access(record: ServingRecord) -> Iterator[str]:
