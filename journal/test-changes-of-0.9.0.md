@@ -60,3 +60,4 @@ A change of a user's groups takes effect only at the next sign-in, and a backup 
 
 The serving check's pattern has `estimate` again; no run has used it since. The tests of the early vote left with [that mechanism](old-clusters.md#the-early-vote-was-removed).
 Their successor requires that an empty replica does not vote before it holds the archive, and the object store's outage test now requires the same. Nobody has checked those two independently.
+`test_removed_edge_and_changed_mark` took the graph's second pair for an adjacent one, and that pair became `unresolved`. It now selects adjacent pairs, with the same assertions.

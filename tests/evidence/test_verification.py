@@ -225,9 +225,10 @@ def test_test_key_outside_the_dictionary(search, path):
 
 
 def test_removed_edge_and_changed_mark(search, path):
-    removed, changed, *others = search.graph.edges
-    changed = replace(changed, source_mark="tail", target_mark="tail")
-    graph = replace(search.graph, edges=(changed, *others))
+    removed, original, *_ = (edge for edge in search.graph.edges if edge.status == "adjacent")
+    changed = replace(original, source_mark="tail", target_mark="tail")
+    edges = tuple(changed if edge == original else edge for edge in search.graph.edges if edge != removed)
+    graph = replace(search.graph, edges=edges)
     problems = get_problems(search.write_bundle(path, graph=graph))
     assert list(problems) == ["replay"]
     assert (
