@@ -40,8 +40,13 @@ EARLIER_COMMITS = {
     "0.6.0": "4c0182a",
     "0.7.0": "82b404f",
     "0.8.0": "23f69ef",
+    "0.9.0": "597fe65",
 }
-RELEASES = sorted(path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz"))
+RELEASES = sorted(
+    (path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz")),
+    key=lambda release: tuple(map(int, release.split("."))),
+)
+RELEASES_WITH_EXPLANATIONS = RELEASES[RELEASES.index("0.9.0") :]
 
 
 def extract_fixture(release, directory):
@@ -155,7 +160,8 @@ def test_bundle_of_an_earlier_release_is_incomplete_and_names_that_release(tmp_p
     unchecked = {
         check["name"]: check["outcome"] for check in report["checks"] if check["outcome"] != "passed"
     }
-    assert unchecked == {"tests": "skipped", "replay": "skipped"}
+    published_parts = ["fits", "explanations"] if release in RELEASES_WITH_EXPLANATIONS else []
+    assert unchecked == dict.fromkeys(["tests", "replay", *published_parts], "skipped")
 
 
 def flip_answer_bit(members):
@@ -193,9 +199,21 @@ def test_altered_bundle_of_an_earlier_release_fails(tmp_path, release, alter_mem
     assert list(get_problems(path)) == expected and run_command("verify", path).exit_code == 1
 
 
-@pytest.mark.parametrize(("release", "commit"), EARLIER_COMMITS.items())
-def test_graph_of_an_earlier_release_shows_stored_values_only(tmp_path, release, commit):
-    graph = extract_fixture(release, tmp_path)
+def test_graph_of_an_earlier_release_shows_its_published_explanations_and_effects(tmp_path):
+    """The figures are those that release 0.9.0 prints."""
+    extract_fixture("0.9.0", tmp_path)
+    source = ["--graph", tmp_path / "results"]
+    explanation = run_command("explain", "age", "lab_2", *source).stdout
+    assert "shown as it was published" in explanation and f"commit {EARLIER_COMMITS['0.9.0']}" in explanation
+    assert "strength 0.379 (interval 0.264 to 0.494)" in explanation
+    effect = run_command("effect", "lab_2", "condition_5", "--given", "age", *source).stdout
+    assert "1.18 (95% interval 1.13 to 1.22)" in effect
+    assert run_command("test", "age", "lab_2", *source).exit_code == 2
+
+
+@pytest.mark.parametrize("release", [name for name in RELEASES if name not in RELEASES_WITH_EXPLANATIONS])
+def test_graph_of_an_earlier_release_shows_stored_values_only(tmp_path, release):
+    graph, commit = extract_fixture(release, tmp_path), EARLIER_COMMITS[release]
     local_graph, edge = LocalGraph(tmp_path / "results"), graph.edges[0]
     with BundleReader(local_graph.bundle_path) as bundle:
         explanation = PairExplainer(graph, load_inspector(bundle)).explain_pair(edge.source, edge.target)

@@ -24,6 +24,7 @@ DIGESTS = {
     6: "11603dca324e732af90c8b17e9c8fd47",
     7: "11603dca324e732af90c8b17e9c8fd47",
     8: "0064736364f404bd2f4dce1fec464fa8",
+    9: "0064736364f404bd2f4dce1fec464fa8",
 }
 
 

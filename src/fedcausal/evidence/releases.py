@@ -13,6 +13,7 @@ _RELEASES = {
     6: "commit 4c0182a",
     7: "commit 82b404f",
     8: "commit 23f69ef",
+    9: "commit 597fe65",
 }
 
 
