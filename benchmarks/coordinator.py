@@ -27,7 +27,7 @@ from fedcausal.simulation.local_study import open_study
 from fedcausal.site.lifecycle import enrolment
 from fedcausal.transport.connection import Connection
 from fedcausal.web import endpoints
-from tests.support.calendar import add_days, simulate_calendar
+from testbed.calendar import add_days, simulate_calendar
 
 ANALYST_PROCESS_COUNT = 4
 ANALYSTS_PER_PROCESS = 5

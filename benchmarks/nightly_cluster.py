@@ -1,11 +1,12 @@
 """Years of additions, corrections, absences and searches on a real replica, under a simulated calendar.
 
-python -m benchmarks.nightly_cluster [--years 5] [--step 1] [--sites 10] [--variables 12] [--rows 1000000]
+python -m benchmarks.nightly_cluster [--years 5] [--step 1] [--sites 10] [--variables 40] [--rows 8000000]
 
 Each night every site that is present adds its new patients, and an official search runs. Each quarter every
 site freezes a full export. One site joins after a fifth of the time, and one withdraws after three fifths.
 It exits with 1 if a night with a quorum has no graph, a site refuses a query, a ledger exceeds a limit, or a
-sampled graph differs from the reference.
+sampled graph differs from the reference. The study is a clinical registry, and each year's distinct graphs
+are scored together.
 """
 
 import argparse
@@ -15,14 +16,15 @@ import sys
 import tempfile
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import ExitStack, suppress
 from datetime import date, timedelta
 from pathlib import Path
 
 import numpy as np
 
-from benchmarks.scoring import format_score
+from benchmarks.clinical.development_generator import Registry
+from benchmarks.clinical.scorer import format_table, score_pairs
 from fedcausal.client import Client, SearchFailedError
 from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.privacy.prices import BudgetOptions
@@ -32,17 +34,14 @@ from fedcausal.protocol.plans import collect_cohorts
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.simulation.local_study import derive_site_secret
 from fedcausal.simulation.roster_reference import run_roster_reference
-from fedcausal.simulation.synthetic.model import generate_model
-from fedcausal.simulation.synthetic.scenarios import get_scenario
-from fedcausal.simulation.synthetic.truth import build_truth
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.lifecycle.state import Approval
 from fedcausal.site.service.replicated_ledger import read_intact_chain
 from fedcausal.site.service.startup import serve_site
 from fedcausal.site.storage.directory import SiteDirectory
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import Cluster, wait_until
-from tests.support.calendar import set_date, simulate_calendar
 
 START_DATE = date(2030, 1, 1)
 LATE_REFRESH_SHARE = 0.1
@@ -57,11 +56,12 @@ class Site:
     def __init__(self, path, invite_site, model, final_growth, day_count):
         self.name, self.directory, self.is_withdrawn = path.name, SiteDirectory(path), False
         self._invite_site, self._model, self._thread = invite_site, model, None
-        generator = np.random.default_rng([model.seed, model.site_names.index(self.name)])
-        first_count, weights = model.get_table(self.name).row_count, generator.lognormal(0, 0.5, day_count)
+        generator = np.random.default_rng([model.seed, list(model.tables).index(self.name)])
+        table, weights = model.tables[self.name], generator.lognormal(0, 0.5, day_count)
+        first_count = int(table.row_count / (1 + final_growth))
         added_counts = np.cumsum(weights) / weights.sum() * final_growth * first_count
         self._patient_counts = first_count + np.append(0, added_counts).astype(int)
-        self._columns = load_table(model.get_table(self.name, 0, self._patient_counts[-1])).columns
+        self._columns = load_table(table).columns
         self._frozen_count, self._refresh_date, self._generator = 0, date.min, generator
         # The rows of each frozen file by its directory name, and of each cohort by its id.
         self._entry_rows, self._cohort_rows = {}, {}
@@ -95,7 +95,7 @@ class Site:
         self._entry_rows[entry.directory_name] = (rows[0], end) if len(rows) else (end, end)
         if is_new:
             names = tuple(sorted(self._columns))
-            approve_study(path, Approval(names, BudgetOptions(refresh_interval=1)))
+            approve_study(path, Approval(names, BudgetOptions()))
 
     def is_offered(self, status):
         """Return whether the coordinator has the offer that follows from today's commands."""
@@ -178,8 +178,11 @@ def start_night(client, sites, absent_sites):
 
 
 def run_nights(client, sites, model, options):
-    generator, counts, truth = random.Random(model.seed), Counter(), build_truth(model)
+    generator, counts = random.Random(model.seed), Counter()
+    # The clear edges are those of the first exports, so that the years have the same denominator.
+    truth = Registry(model.seed, options.variables, options.sites, options.rows).measure_truth()
     days, versions, plans = range(0, 365 * options.years, options.step), set(), set()
+    scores = defaultdict(list)
     for day in days:
         members = sites if day >= days.stop / 5 else sites[:-1]
         absent_sites = [site for site in members if day and generator.random() < options.absence]
@@ -201,16 +204,18 @@ def run_nights(client, sites, model, options):
         if status.state != "published":
             continue
         roster, seconds = client.get_roster(), time.monotonic() - started_at
+        if roster.version not in versions:
+            graph = client.get_graph().document
+            scores[f"year {day // 365 + 1}"].append(score_pairs(truth, graph.edges, graph.never_observed))
         versions.add(roster.version)
         plans.add(roster.plan)
         if day % options.report < options.step or day == days[-1]:
             counts["equal to reference" if equals_reference(client, members, model) else "different"] += 1
             cohort_count = sum(len(site.cohorts) for site in roster.sites)
             print(
-                f"{today}: {cohort_count} cohorts of {len(roster.sites)} sites, "
-                f"{seconds:.1f} s; {format_score(client.get_graph().document.edges, truth)}",
-                flush=True,
+                f"{today}: {cohort_count} cohorts of {len(roster.sites)} sites, {seconds:.1f} s", flush=True
             )
+    print(format_table({f"{year}, {len(items)} graphs": items for year, items in scores.items()}))
     rho, epoch_floors, floors, charge_count = np.max([site.measure_ledger() for site in sites], axis=0)
     print(f"{len(days)} nights, {len(versions)} roster versions, {len(plans)} plans: {dict(counts)}")
     print(f"most rho {rho:.3f}, floors in an epoch {epoch_floors:.3f}, floors in all {floors:.2f}")
@@ -222,7 +227,7 @@ def run_nights(client, sites, model, options):
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    defaults = {"years": 5, "sites": 10, "variables": 12, "rows": 1_000_000, "seed": 301}
+    defaults = {"years": 5, "sites": 10, "variables": 40, "rows": 8_000_000, "seed": 601}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--step", type=int, default=1, help="days from one simulated night to the next")
@@ -239,10 +244,7 @@ def parse_options():
 def main():
     options = parse_options()
     logging.basicConfig(level=logging.ERROR)
-    scenario = get_scenario(
-        "registry", site_count=options.sites, variable_count=options.variables, total_row_count=options.rows
-    )
-    model = generate_model(scenario, options.seed)
+    model = Registry(options.seed, options.variables, options.sites, int(options.rows * (1 + options.growth)))
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
         stack.enter_context(simulate_calendar(directory / "date", START_DATE))
@@ -250,7 +252,7 @@ def main():
         client = stack.enter_context(Client(cluster.analyst.credential))
         sites = [
             Site(directory / name, cluster.invite, model, options.growth, 365 * options.years)
-            for name in model.site_names
+            for name in model.tables
         ]
         for site in sites:
             stack.callback(site.stop_service)

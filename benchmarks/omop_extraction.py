@@ -25,8 +25,8 @@ from fedcausal.ingest.omop.query import TableLocations
 from fedcausal.ingest.omop.study_file import read_study
 from fedcausal.ingest.sources.database import connect_database
 from fedcausal.ingest.sources.query_source import QuerySource
-from tests.support import omop_tables
-from tests.support.databases import create_duckdb_file, start_postgresql
+from testbed import omop_tables
+from testbed.databases import create_duckdb_file, start_postgresql
 
 # Concept N has the descendants N + 1 to N + 19. The study uses only some concepts of each domain.
 CONDITIONS, DRUGS, TESTS = (range(start, start + 100 * 400, 100) for start in (100_000, 200_000, 300_000))

@@ -11,8 +11,8 @@ from fedcausal.client import Client
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import derive_site_secret, open_study
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import wait_until
-from tests.support.calendar import set_date, simulate_calendar
 from tests.support.commands import run_command
 from tests.support.system_studies import create_study, read_graph
 

@@ -19,8 +19,8 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.site.lifecycle.enrolment import approve_study, enrol_site, withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.lifecycle.state import Approval
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import Cluster, wait_until
-from tests.support.calendar import set_date, simulate_calendar
 from tests.support.site_harness import Site
 
 START_DATE = date(2027, 1, 22)

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedcausal.simulation.local_cluster import reserve_port
-from tests.support import omop_tables
-from tests.support.databases import PASSWORD, create_duckdb_file, start_postgresql
+from testbed import omop_tables
+from testbed.databases import PASSWORD, create_duckdb_file, start_postgresql
 from tests.support.manual import Terminal, list_blocks, wait_until
 
 PAGE = "docs/omop.md"

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from tests.support.databases import create_duckdb_file, start_postgresql
+from testbed.databases import create_duckdb_file, start_postgresql
 
 
 @pytest.fixture(scope="session")

@@ -18,11 +18,11 @@ from fedcausal.ingest.omop.study_dictionary import load_dictionary
 from fedcausal.ingest.sources.database import connect_database
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
+from testbed import omop_tables
+from testbed.databases import PASSWORD, create_duckdb_file, execute_statements
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import write_export
-from tests.support import omop_tables
 from tests.support.commands import run_command
-from tests.support.databases import PASSWORD, create_duckdb_file, execute_statements
 
 site = test_steward_commands.site
 STUDY = """

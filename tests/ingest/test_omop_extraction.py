@@ -16,9 +16,9 @@ from fedcausal.ingest.omop.query import TableLocations
 from fedcausal.ingest.omop.study_file import read_study
 from fedcausal.ingest.sources.database import connect_database
 from fedcausal.protocol.errors import InputError
-from tests.support import omop_tables
-from tests.support.databases import execute_statements
-from tests.support.omop_tables import FEMALE, MALE, RECORD_TABLES, RELEASE_DATE, RELEASE_DAY
+from testbed import omop_tables
+from testbed.databases import execute_statements
+from testbed.omop_tables import FEMALE, MALE, RECORD_TABLES, RELEASE_DATE, RELEASE_DAY
 
 PATIENT_COUNT = 400
 # Concept 13 has two ancestors in a set, and concept 30 is in none.

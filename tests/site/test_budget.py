@@ -15,8 +15,8 @@ from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, c
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle.calendar_updates import replace_export
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import wait_until
-from tests.support.calendar import set_date, simulate_calendar
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import (
     DICTIONARY,

@@ -11,10 +11,10 @@ from fedcausal.api.site_messages import compute_dictionary_digest, verify_ledger
 from fedcausal.protocol.dictionary import FollowUp, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import DATE_FILE_VARIABLE, get_today
+from testbed.calendar import set_date
 from tests.site import test_steward_commands
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY
 from tests.site.test_steward_commands import write_export
-from tests.support.calendar import set_date
 from tests.support.fake_coordinator import get_refusal_reason
 from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, SEARCH_QUERIES, generate_columns
 from tests.support.site_steps import pay_for_offer, restart_site

@@ -12,9 +12,9 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import additions
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.storage.cohort_files import open_sealed_cohort
+from testbed.calendar import add_days
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command
-from tests.support.calendar import add_days
 from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_columns, generate_table
 from tests.support.site_steps import BINARY_NAMES, add_tables, create_patient, pay_for_offer, restart_site
 

@@ -7,10 +7,10 @@ import time
 import pytest
 
 from fedcausal.api.site_messages import HISTORY_PATH
+from testbed.calendar import add_days
 from tests.site import test_steward_commands
 from tests.site.test_lost_cohorts import replace_disk
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.calendar import add_days
 from tests.support.site_steps import check_site_waits_for_records, pay_for_offer, restart_site
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site

@@ -7,8 +7,8 @@ import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.runtime.calendar_clock import get_today
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import wait_until
-from tests.support.calendar import set_date, simulate_calendar
 from tests.support.site_harness import FIT_QUERIES, SEARCH_QUERIES, Network, generate_table
 from tests.support.site_steps import add_tables, restart_site
 

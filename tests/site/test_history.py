@@ -16,7 +16,7 @@ from fedcausal.site.lifecycle.history import History
 from fedcausal.site.lifecycle.recovery import merge_histories
 from fedcausal.site.lifecycle.state import SECTION_FIELDS, Approval, CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.storage.sealed_history import seal_history, unseal_history
-from tests.support.calendar import START_DATE
+from testbed.calendar import START_DATE
 from tests.support.site_harness import DICTIONARY, SECRET
 
 APPROVAL = Approval(DICTIONARY.names)

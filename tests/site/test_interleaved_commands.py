@@ -17,9 +17,9 @@ from fedcausal.runtime.calendar_clock import DATE_FILE_VARIABLE, get_today
 from fedcausal.site.lifecycle.enrolment import withdraw_site
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
 from fedcausal.site.service.startup import serve_site
+from testbed.calendar import add_days
 from testbed.coordinator_cluster import wait_until
 from tests.site.test_steward_commands import run_command
-from tests.support.calendar import add_days
 from tests.support.fake_coordinator import WAIT_TIMEOUT, get_refusal_reason
 from tests.support.site_harness import DICTIONARY, FIT_QUERIES, SCREENING_QUERIES, generate_table
 

@@ -10,9 +10,9 @@ from fedcausal.protocol.family_queries import FamilyQuery
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.site.publication.release import Releaser
+from testbed.calendar import set_date, simulate_calendar
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from tests.site import test_noise_floor
-from tests.support.calendar import set_date, simulate_calendar
 from tests.support.site_harness import DICTIONARY, SECRET, generate_table
 from tests.support.site_steps import add_tables
 

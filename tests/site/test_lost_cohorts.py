@@ -10,10 +10,10 @@ from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.snapshots import add_cohort, take_snapshot
+from testbed.calendar import add_days
 from tests.site import test_steward_commands
 from tests.site.test_kept_additions import EXTENDED_DICTIONARY, generate_extended_table
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.calendar import add_days
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 from tests.support.site_steps import add_tables, pay_for_offer
 

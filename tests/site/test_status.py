@@ -7,9 +7,9 @@ import pytest
 
 from fedcausal.coordinator.notifications.conditions import is_budget_low
 from fedcausal.site.storage.systemd_credential import CREDENTIAL_NAME
+from testbed.calendar import set_date
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import write_export
-from tests.support.calendar import set_date
 from tests.support.commands import run_command
 from tests.support.site_harness import SEARCH_QUERIES
 from tests.support.site_steps import pay_for_offer, restart_site

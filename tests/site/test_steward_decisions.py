@@ -19,9 +19,9 @@ from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.publication import preview
 from fedcausal.site.storage.checkpoint import read_checkpoint
 from fedcausal.site.storage.directory import SiteDirectory
+from testbed.calendar import add_days
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import run_command, write_export
-from tests.support.calendar import add_days
 from tests.support.earlier_sites import convert_to_format_1
 from tests.support.fake_coordinator import DroppedConnectionError
 from tests.support.site_harness import DICTIONARY, SCREENING_QUERIES, generate_table

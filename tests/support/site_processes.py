@@ -9,8 +9,8 @@ from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
 from fedcausal.simulation.node import Node
 from fedcausal.transport.connection import Connection
+from testbed.calendar import simulate_calendar
 from testbed.coordinator_cluster import TIMEOUT, wait_until
-from tests.support.calendar import simulate_calendar
 from tests.support.commands import run_command
 from tests.support.site_harness import DICTIONARY, SECRET
 

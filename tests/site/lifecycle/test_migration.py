@@ -17,7 +17,7 @@ from fedcausal.site.publication.authorization import Request, authorize_offers, 
 from fedcausal.site.publication.loader import AuthorityLoader
 from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.connection import read_credential
-from tests.support.calendar import simulate_calendar
+from testbed.calendar import simulate_calendar
 
 # Those of the releases without epochs.
 FIXTURES = [Path(__file__).parents[2] / "formats" / f"0.{minor}.0.tar.xz" for minor in range(1, 8)]

@@ -11,7 +11,7 @@ from pathlib import Path
 import duckdb
 from adbc_driver_postgresql import dbapi
 
-from tests.support.manual import wait_until
+from testbed.coordinator_cluster import wait_until
 
 # The role `steward` needs it. The role `admin` needs none.
 PASSWORD = "p@ss:w0rd"
