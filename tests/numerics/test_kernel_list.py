@@ -33,6 +33,8 @@ def test_every_listed_kernel_of_a_site_compiles():
     assert [kernel.name for kernel in kernels if not compile_listed_kernel(kernel)] == []
 
 
-@pytest.mark.parametrize("name", ["fedcausal.removed:kernel", "fedcausal.numerics.products:plan_blocks"])
+@pytest.mark.parametrize(
+    "name", ["fedcausal.removed:kernel", "fedcausal.numerics.products:list_gram_indices"]
+)
 def test_outdated_entry_is_skipped(name):
     assert not compile_listed_kernel(ListedKernel(name, ["int64", "int64"]))

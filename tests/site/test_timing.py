@@ -12,6 +12,7 @@ from fedcausal.api.site_messages import LEDGER_PATH
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery
 from fedcausal.queries import executor
+from fedcausal.queries.family.kind import FamilyKind
 from fedcausal.site.publication import computation
 from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
 from fedcausal.site.storage.answer_store import AnswerStore
@@ -67,6 +68,20 @@ def test_each_pass_is_delayed_by_its_noisy_count_before_its_charge(network, coor
         coordinator.request_answers([query])
     public_values = count["record_count"][0], count["noise_deviation"][0]
     assert events == [item for number in (2, 3, 4) for item in ((*public_values, number), "charge")]
+
+
+def test_delay_of_a_family_pass_covers_a_complete_record(network, coordinator, monkeypatch):
+    durations = []
+    monkeypatch.setattr(
+        computation, "draw_delay", lambda *values: durations.append(values[0] / values[1]) or 0.0
+    )
+    assert FamilyKind().bound_extra_duration(PLAN_QUERIES[0]) > 0
+    monkeypatch.setattr(FamilyKind, "bound_extra_duration", lambda self, query: 1000.0)
+    network.create_site().start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    durations.clear()
+    coordinator.request_answers(PLAN_QUERIES[:1])
+    assert durations == [pytest.approx(1000, abs=1)]
 
 
 def test_summaries_are_computed_ahead_and_charged_on_release(network, coordinator, monkeypatch):

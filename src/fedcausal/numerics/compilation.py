@@ -66,3 +66,9 @@ def borrow_arrays(typing_context: Any, values: Any) -> Any:
         return borrow_value(context, builder, values, arguments[0])
 
     return values(values), generate_code
+
+
+@intrinsic
+def count_bits(typing_context: Any, word: Any) -> Any:
+    """Return the number of set bits of a uint64."""
+    return types.int64(types.uint64), lambda context, builder, signature, words: builder.ctpop(words[0])

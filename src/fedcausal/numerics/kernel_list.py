@@ -20,7 +20,7 @@ _logger = logging.getLogger(__name__)
 
 
 class ListedKernel(NamedTuple):
-    # Such as "fedcausal.numerics.products:plan_blocks".
+    # Such as "fedcausal.numerics.products:list_gram_indices".
     name: str
     # The result of `encode_type` for each parameter.
     parameter_types: list[Any]

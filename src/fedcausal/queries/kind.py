@@ -79,6 +79,10 @@ class QueryKind(ABC, Generic[QueryType]):
             raise NotImplementedError(f"{type(self).__name__} answers fits, so it must state their price")
         return get_round_price(plan.price, purpose, plan.min_record_count)
 
+    def bound_extra_duration(self, query: QueryType) -> float:
+        """Return the seconds by which one record's part of a pass can exceed that of an average record."""
+        return 0.0
+
     @abstractmethod
     def compute_answers(
         self, computation: Computation[QueryType], queries: Sequence[QueryType]

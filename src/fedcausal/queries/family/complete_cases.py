@@ -9,8 +9,8 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
-from fedcausal.numerics.products import TILE_ROW_COUNT
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine, count_bits
+from fedcausal.numerics.tiles import TILE_ROW_COUNT
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.family.answer import get_triangle_indices
 from fedcausal.queries.family.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
@@ -104,15 +104,6 @@ def _list_partial_sets(model: Model) -> tuple[list[tuple[str, ...]], NDArray[np.
 
 
 @compile_subroutine
-def _count_bits(word: np.uint64) -> np.uint64:
-    """LLVM recognizes this sequence, and emits the processor's population count."""
-    word -= (word >> np.uint64(1)) & np.uint64(0x5555555555555555)
-    word = (word & np.uint64(0x3333333333333333)) + ((word >> np.uint64(2)) & np.uint64(0x3333333333333333))
-    word = (word + (word >> np.uint64(4))) & np.uint64(0x0F0F0F0F0F0F0F0F)
-    return (word * np.uint64(0x0101010101010101)) >> np.uint64(56)
-
-
-@compile_subroutine
 def _build_bitmaps(codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16], word_count: int) -> Bitmaps:
     bitmaps = np.empty((2 * len(missing_codes), 8 * word_count), np.uint8)
     flags = np.zeros(64 * word_count, np.uint8)
@@ -148,11 +139,11 @@ def _intersect_bitmaps(
             for word in range(word_count):
                 complete[first, word] = rows[word]
         elif operation == _COUNT:
-            count = np.uint64(0)
+            count = 0
             for word in range(word_count):
                 members = bitmaps[first, word] & bitmaps[second, word] & bitmaps[third, word]
-                count += _count_bits(rows[word] & members & bitmaps[fourth, word])
-            counts[group] += np.int64(count)
+                count += count_bits(rows[word] & members & bitmaps[fourth, word])
+            counts[group] += count
             group += 1
         else:
             rows[:] = ~np.uint64(0)

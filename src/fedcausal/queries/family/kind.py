@@ -1,5 +1,6 @@
 """The `QueryKind` of family queries."""
 
+import math
 from collections.abc import Sequence
 
 from fedcausal.privacy.interface import Mechanism
@@ -17,6 +18,11 @@ from fedcausal.queries.family.contingency_answer import TABLE_ARRAY_NAMES, check
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
 from fedcausal.queries.kind import Computation, QueryKind
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
+
+# In seconds for a complete record: about three times what one core with AVX2 takes for each sum of a family.
+_SUM_DURATION = 1e-10
+# A family's weight and residual take as long as this many further terms.
+_LINK_TERM_COUNT = 16
 
 
 class FamilyKind(QueryKind[FamilyQuery]):
@@ -36,6 +42,12 @@ class FamilyKind(QueryKind[FamilyQuery]):
 
     def get_price(self, cohort: Cohort, query: FamilyQuery) -> Price:
         return query.price or super().get_price(cohort, query)
+
+    def bound_extra_duration(self, query: FamilyQuery) -> float:
+        """The pass skips incomplete records, and a query can make nearly all records incomplete."""
+        return math.fsum(
+            _SUM_DURATION * (family.size + _LINK_TERM_COUNT) ** 2 / 2 for family in query.families
+        )
 
     def compute_answers(
         self, computation: Computation[FamilyQuery], queries: Sequence[FamilyQuery]

@@ -3,13 +3,15 @@
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
+from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.numerics.compilation import compile_kernel
-from fedcausal.numerics.products import BLOCK_SIZE, Blocks, plan_blocks
+from fedcausal.numerics.products import BLOCK_WIDTH, count_gram_sums, list_gram_indices
+from fedcausal.numerics.tiles import COPY_WIDTH, build_lookups
 from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.family import kernel
 from fedcausal.queries.family.allocation import Allocation
@@ -32,7 +34,6 @@ Integers = NDArray[np.int64]
 _UNLIMITED_BOUND = 1e30
 # A precision that underflowed in float32 would leave its sum out of the norm.
 _MIN_PRECISION = 1e-36
-_FIXED_COLUMNS = (kernel.HIGH_RESIDUAL_COLUMN, kernel.LOW_RESIDUAL_COLUMN, kernel.WEIGHT_COLUMN)
 
 
 @dataclass(frozen=True)
@@ -56,7 +57,8 @@ def compute_exact_sums(
     periodic_sources = sorted({(item.variable, item.period) for item in feature_tables if item.period})
     sources = [*((name, 0.0) for name in cases.variable_names), *periodic_sources]
     code_rows = {source: row for row, source in enumerate(sources)}
-    program, (high_indices, low_indices) = _build_program(models, allocation, feature_tables, code_rows)
+    program, column_count = _build_program(models, allocation, feature_tables, code_rows)
+    high_indices, low_indices, sum_count = _locate_sums(models)
     variables = [tables.marginals[name].variable for name, _ in sources]
     encoder = BlockEncoder(table.source, variables, [tables.get_grid(name) for name, _ in sources])
 
@@ -72,14 +74,16 @@ def compute_exact_sums(
         return codes
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
-        products = np.zeros((len(program.blocks), BLOCK_SIZE), np.int64)
+        products, workspace = np.zeros(sum_count, np.int64), kernel.allocate_workspace(column_count)
         counts = np.zeros(cases.group_count, np.int64)
         for block_index in block_indices:
             codes = encode_block(block_index)
-            kernel.add_block(program, codes, cases.find_complete_rows(codes, counts), products)
-        return np.concatenate([products.ravel(), counts])
+            kernel.add_block(program, codes, cases.find_complete_rows(codes, counts), workspace, products)
+        return np.concatenate([products, counts])
 
-    thread_bytes = encoder.working_bytes + len(models) * BLOCK_ROW_COUNT // 8 + 2 * program.blocks.nbytes
+    thread_bytes = (
+        encoder.working_bytes + len(models) * BLOCK_ROW_COUNT // 8 + 16 * sum_count + 4096 * column_count
+    )
     totals = sum_over_blocks(table, sum_blocks, thread_count, thread_bytes)
     values, is_score = totals[high_indices], low_indices >= 0
     values[is_score] = values[is_score] * kernel.LOW_RESIDUAL_DIVISOR + totals[low_indices[is_score]]
@@ -102,7 +106,7 @@ def _encode_phases(values: NDArray[np.float32], period: float) -> NDArray[np.uin
 def _list_feature_tables(models: Sequence[Model]) -> list[FeatureTable]:
     outcomes = [item for model in models for item in (model.response, model.exposure) if item]
     factors = [factor for model in models for term in model.terms for factor in term.factors]
-    return sorted(dict.fromkeys([*outcomes, *factors]), key=lambda item: item.variable)
+    return sorted(dict.fromkeys([*outcomes, *factors]), key=lambda item: (item.variable, item.period))
 
 
 def _build_program(
@@ -110,14 +114,17 @@ def _build_program(
     allocation: Allocation,
     feature_tables: Sequence[FeatureTable],
     code_rows: Mapping[tuple[str, float], int],
-) -> tuple[kernel.Program, Integers]:
-    """Also return where each of `ExactSums.values` is among the kernel's sums: its high and its low part."""
-    max_size = max(len(model.terms) for model in models)
-    first_product_column = kernel.FIRST_WEIGHTED_COLUMN + max_size
-    first_table_column = first_product_column + max_size
+) -> tuple[kernel.Program, int]:
+    """Also return the number of columns of a tile."""
+    # A term has two factors at most, and a family two outcome features.
+    first_table_column = kernel.FIRST_TERM_COLUMN + 3 * max(len(model.terms) for model in models) + 2
     columns = {item: first_table_column + index for index, item in enumerate(feature_tables)}
+    targets = [_assign_copy_columns(model) for model in models]
     terms = np.array(
-        [row for model in models for row in _describe_terms(model, columns, first_product_column)],
+        [
+            [row for model in models for row in _describe_terms(model, columns)],
+            [row for model, own in zip(models, targets, strict=True) for row in _describe_terms(model, own)],
+        ],
         kernel.TERM_DTYPE,
     )
     squared_units = np.square([term.unit for model in models for term in model.terms])
@@ -126,46 +133,50 @@ def _build_program(
         allocation.precisions.information * squared_units, _MIN_PRECISION
     )
 
-    records = np.zeros(len(models), kernel.MODEL_DTYPE)
-    blocks, positions, term_count, block_count = [], [], 0, 0
-    for record, model in zip(records, models, strict=True):
-        size = len(model.terms)
-        _charge_time_terms(model, terms[term_count : term_count + size])
-        local_blocks, local_positions = _plan_products(size)
-        local_columns = np.concatenate(
-            [
-                _FIXED_COLUMNS,
-                terms["column"][term_count : term_count + size],
-                kernel.FIRST_WEIGHTED_COLUMN + np.arange(size),
-            ]
-        )
-        blocks.append(local_columns[local_blocks])
-        positions.append(np.where(local_positions < 0, -1, local_positions + block_count * BLOCK_SIZE))
-        _describe_model(record, model, columns)
-        record["first_term"], record["first_block"], record["block_count"] = (
-            term_count,
-            block_count,
-            len(local_blocks),
-        )
-        term_count, block_count = term_count + size, block_count + len(local_blocks)
+    records = np.zeros((2, len(models)), kernel.MODEL_DTYPE)
+    copies, term_count, sum_count = list[tuple[int, int]](), 0, 0
+    for pair, model, own in zip(records.T, models, targets, strict=True):
+        pairs = [(columns[item], column) for item, column in own.items()]
+        pairs += pairs[-1:] * (-len(pairs) % COPY_WIDTH)
+        for record, own_terms, own_columns in zip(pair, terms, (columns, own), strict=True):
+            _charge_time_terms(model, own_terms[term_count : term_count + len(model.terms)])
+            _describe_model(record, model, own_columns)
+        pair["first_term"], pair["first_sum"] = term_count, sum_count
+        pair["first_copy"], pair["copy_count"] = len(copies), len(pairs)
+        copies += pairs
+        term_count, sum_count = term_count + len(model.terms), sum_count + _lay_out_sums(len(model.terms))[2]
     records["mask_row"] = np.arange(len(models))
     records["square_precision"] = np.maximum(allocation.precisions.residual_squares, _MIN_PRECISION)
     records["count_precision"] = np.maximum(allocation.precisions.record_counts, _MIN_PRECISION)
     records["max_spending_share"] = allocation.max_spending_share
     _, chain_starts = np.unique(allocation.chains, return_index=True)
-    records["starts_chain"][chain_starts] = True
+    records["starts_chain"][:, chain_starts] = True
     records["allowance"] = allocation.allowances if allocation.is_clipped else _UNLIMITED_BOUND
-    integers = np.array([item.integers for item in feature_tables])
+    groups = {
+        code_rows[source]: np.array([item.integers for item in items])
+        for source, items in groupby(feature_tables, lambda item: (item.variable, item.period))
+    }
     program = kernel.Program(
-        records[np.argsort(allocation.chains, kind="stable")],
+        records.take(np.argsort(allocation.chains, kind="stable"), axis=1),
         terms,
-        np.concatenate(blocks).astype(np.int32),
-        integers,
-        np.array([code_rows[item.variable, item.period] for item in feature_tables], np.int64),
-        np.count_nonzero(integers[:, 2:], axis=1) == 0,
-        first_table_column,
+        np.array(copies, np.int64),
+        build_lookups(list(groups.values()), list(groups), first_table_column),
     )
-    return program, np.concatenate(positions, axis=1)
+    return program, first_table_column + len(feature_tables)
+
+
+def _assign_copy_columns(model: Model) -> dict[FeatureTable, int]:
+    """Return the column for each feature's complete records. Weighting overwrites a term's own column, so a
+    feature that is several terms gets that of the last.
+    """
+    columns = {
+        term.factors[0]: kernel.FIRST_TERM_COLUMN + position
+        for position, term in enumerate(model.terms)
+        if len(term.factors) == 1
+    }
+    others = [item for item in _list_feature_tables([model]) if item not in columns]
+    first_column = kernel.FIRST_TERM_COLUMN + len(model.terms)
+    return columns | {item: column for column, item in enumerate(others, first_column)}
 
 
 def _charge_time_terms(model: Model, terms: NDArray[np.void]) -> None:
@@ -182,14 +193,14 @@ def _charge_time_terms(model: Model, terms: NDArray[np.void]) -> None:
 
 
 def _describe_terms(
-    model: Model, columns: Mapping[FeatureTable, int], first_product_column: int
+    model: Model, columns: Mapping[FeatureTable, int]
 ) -> Iterator[tuple[int, int, int, float, float, float]]:
     """Yield the fields of `kernel.TERM_DTYPE`, with precisions of 0."""
     for position, term in enumerate(model.terms):
         left = right = -1
         if len(term.factors) == 2:
             column, left, right = (
-                first_product_column + position,
+                kernel.FIRST_TERM_COLUMN + position,
                 columns[term.factors[0]],
                 columns[term.factors[1]],
             )
@@ -220,20 +231,27 @@ def _describe_model(record: np.void, model: Model, columns: Mapping[FeatureTable
     record["max_residual"], record["max_variance"] = model.max_residual, model.max_variance
 
 
+def _locate_sums(models: Sequence[Model]) -> tuple[Integers, Integers, int]:
+    """Like `_lay_out_sums`, for all of `ExactSums.values`."""
+    high_parts, low_parts, count = [], [], 0
+    for model in models:
+        high_indices, low_indices, own_count = _lay_out_sums(len(model.terms))
+        high_parts.append(high_indices + count)
+        low_parts.append(np.where(low_indices < 0, -1, low_indices + count))
+        count += own_count
+    return np.concatenate(high_parts), np.concatenate(low_parts), count
+
+
 @cache
-def _plan_products(size: int) -> tuple[Blocks, Integers]:
-    """Return a family's blocks over `_FIXED_COLUMNS`, terms and weighted terms, and its sums' indices."""
-    high, low, weight, first_term = range(4)
-    terms, weighted = range(first_term, first_term + size), range(first_term + size, first_term + 2 * size)
-    information = [(column, row) for row in weighted for column in weighted if column <= row]
-    high_pairs = [(weight, first_term), (high, high), *((high, term) for term in terms), *information]
-    low_pairs = [(low, term) for term in terms]
-    is_needed = np.zeros((weighted.stop, weighted.stop), np.bool_)
-    is_needed[tuple(np.transpose(high_pairs + low_pairs))] = True
-    blocks = plan_blocks(is_needed)
-    indices = np.empty(is_needed.shape, np.int64)
-    indices[blocks.min(axis=1).ravel(), blocks.max(axis=1).ravel()] = np.arange(len(blocks) * BLOCK_SIZE)
-    positions = np.full((2, len(high_pairs)), -1)
-    positions[0] = indices[tuple(np.transpose(high_pairs))]
-    positions[1, 2 : 2 + size] = indices[tuple(np.transpose(low_pairs))]
-    return blocks, positions
+def _lay_out_sums(size: int) -> tuple[Integers, Integers, int]:
+    """Return the kernel's indices of a family's sums, those of their low parts or -1, and its sum count."""
+    blocks, lanes = np.divmod(np.arange(size), BLOCK_WIDTH)
+    scores, first_product = (
+        kernel.BLOCK_SIZE * (1 + blocks) + lanes,
+        kernel.BLOCK_SIZE * (2 + int(blocks[-1])),
+    )
+    scalars = [kernel.RECORD_COUNT_INDEX, kernel.RESIDUAL_SQUARE_INDEX]
+    high_indices = np.concatenate([scalars, scores, first_product + list_gram_indices(size)])
+    low_indices = np.full(len(high_indices), -1)
+    low_indices[2 : 2 + size] = scores + BLOCK_WIDTH
+    return high_indices, low_indices, first_product + count_gram_sums(size)

@@ -8,21 +8,22 @@ from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
 from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.products import add_gram, count_gram_sums, limit_row_count, list_gram_indices
+from fedcausal.numerics.simd import REGISTER_LANE_COUNT
+from fedcausal.numerics.tiles import (
+    SEGMENT_WIDTH,
+    Lookups,
+    Tile,
+    allocate_tile,
+    build_lookups,
+    look_up_features,
+)
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.encoder import GROUP_BYTES, BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.moment import runs
 from fedcausal.queries.moment.norm_bound import NORM_BIN_COUNT, NormBound, count_squared_norms
 from fedcausal.queries.moment.pair_counts import count_pairs
-from fedcausal.queries.moment.panels import (
-    PANEL_WIDTH,
-    add_products,
-    add_segments,
-    allocate_panels,
-    allocate_tiles,
-    pack_triangle,
-    plan_segments,
-)
 from fedcausal.queries.moment.run_plan import pack_totals, plan_runs
 from fedcausal.queries.passes import sum_over_blocks
 
@@ -74,9 +75,10 @@ class FeatureReader:
         the variables with features.
         """
         plan = plan_runs(self._tables, self._encoder.encode_block(0))
-        segments, lookups = plan_segments(self._tables)
-        max_magnitude = int(np.abs(lookups.view(np.int16)).max(initial=FEATURE_UNIT))
+        lookups = build_lookups(self._tables, range(len(self._tables)), 1)
+        max_magnitude = max(int(np.abs(table).max(initial=FEATURE_UNIT)) for table in self._tables)
         max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
+        chunk_size, gram_indices = limit_row_count(max_magnitude), list_gram_indices(self.feature_count)
         flagged_norms = self._squared_norms.copy()
         for norms, table in zip(flagged_norms, self._tables, strict=True):
             norms[np.flatnonzero((np.abs(table) > runs.MAX_MAGNITUDE).any(axis=0))] += _LARGE_FEATURE_FLAG
@@ -84,8 +86,8 @@ class FeatureReader:
         pair_count = len(self._missing_codes) * (len(self._missing_codes) + 1) // 2
 
         def sum_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
-            panels = allocate_panels(self.feature_count, max_magnitude)
-            tiles, pair_counts = allocate_tiles(len(panels)), np.zeros(pair_count, np.int64)
+            tile, pair_counts = allocate_tile(self.feature_count), np.zeros(pair_count, np.int64)
+            sums = np.zeros(count_gram_sums(self.feature_count), np.int64)
             workspace = runs.allocate_workspace(plan.program) if plan else None
             for block_index in block_indices:
                 codes = self._encoder.encode_block(block_index)
@@ -98,8 +100,8 @@ class FeatureReader:
                     is_dense = norms > bound.threshold
                     runs.add_block(plan.program, codes, is_dense, workspace)
                     codes, norms = codes.compress(is_dense, axis=1), norms[is_dense]
-                _add_block(codes, norms % _LARGE_FEATURE_FLAG, bound, segments, lookups, panels, tiles)
-            gram = pack_triangle(tiles, np.arange(self.feature_count))
+                _add_block(codes, norms % _LARGE_FEATURE_FLAG, bound, lookups, chunk_size, tile, sums)
+            gram = sums[gram_indices]
             if plan and workspace:
                 gram += pack_totals(plan, workspace.totals)
             return np.append(gram, pair_counts)
@@ -124,34 +126,24 @@ def _add_block(
     codes: NDArray[np.uint16],
     squared_norms: NDArray[np.int64],
     bound: NormBound,
-    segments: NDArray[np.intp],
-    lookups: NDArray[np.int64],
-    panels: NDArray[np.int16],
-    tiles: NDArray[np.int64],
+    lookups: Lookups,
+    chunk_size: int,
+    tile: Tile,
+    sums: NDArray[np.int64],
 ) -> None:
-    for start in range(0, len(squared_norms), 2 * panels.shape[1]):
-        row_count = min(2 * panels.shape[1], len(squared_norms) - start)
-        for index in range(len(segments)):
-            panel, lane, lookup = panels[segments[index, 1]], segments[index, 2], lookups[index]
-            if index == 0 or segments[index, 1] != segments[index - 1, 1]:
-                for pair in range(len(panel)):
-                    for other_lane in range(PANEL_WIDTH):
-                        panel[pair, other_lane, 0] = panel[pair, other_lane, 1] = 0
-            chunk_codes = codes[segments[index, 0], start : start + row_count]
-            for pair in range(row_count // 2):
-                add_segments(
-                    panel, pair, lane, lookup[chunk_codes[2 * pair]], lookup[chunk_codes[2 * pair + 1]]
-                )
-            if row_count % 2:
-                add_segments(panel, row_count // 2, lane, lookup[chunk_codes[row_count - 1]], 0)
-        for row in range(row_count + row_count % 2):
-            panels[0, row // 2, 0, row % 2] = FEATURE_UNIT * (row < row_count)
+    """The dense kernel: add the products of all features of every record."""
+    feature_count = len(tile) - SEGMENT_WIDTH
+    for start in range(0, len(squared_norms), chunk_size):
+        row_count = min(chunk_size, len(squared_norms) - start)
+        look_up_features(lookups, codes, start, start + row_count, tile)
         for row in range(row_count):
+            tile[0, row] = FEATURE_UNIT
             if squared_norms[start + row] > bound.threshold:
                 # Rounding toward 0 keeps the scaled record within the bound.
                 factor = np.sqrt(bound.squared_norm / squared_norms[start + row])
-                for index in range(len(panels)):
-                    for lane in range(PANEL_WIDTH):
-                        value = panels[index, row // 2, lane, row % 2]
-                        panels[index, row // 2, lane, row % 2] = np.int16(value * factor)
-        add_products(panels, (row_count + 1) // 2, tiles)
+                for column in range(feature_count):
+                    tile[column, row] = np.int16(tile[column, row] * factor)
+        for row in range(row_count, row_count + -row_count % REGISTER_LANE_COUNT):
+            for column in range(feature_count):
+                tile[column, row] = 0
+        add_gram(tile, 0, feature_count, 0, row_count, sums)

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.numerics.compilation import count_bits
 from fedcausal.numerics.kernels import compile_cached
 
 
@@ -30,14 +31,7 @@ def count_pairs(
 
 @compile_cached()
 def _count_common_bits(first: NDArray[np.uint64], second: NDArray[np.uint64]) -> int:
-    """LLVM compiles the parallel sum of bits to the CPU's population count."""
     count = 0
     for index in range(len(first)):
-        word = first[index] & second[index]
-        word -= (word >> np.uint64(1)) & np.uint64(0x5555555555555555)
-        word = (word & np.uint64(0x3333333333333333)) + (
-            (word >> np.uint64(2)) & np.uint64(0x3333333333333333)
-        )
-        word = (word + (word >> np.uint64(4))) & np.uint64(0x0F0F0F0F0F0F0F0F)
-        count += int((word * np.uint64(0x0101010101010101)) >> np.uint64(56))
+        count += count_bits(first[index] & second[index])
     return count

@@ -11,7 +11,7 @@ from fedcausal.privacy.mechanism import compute_noise_scale
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, Query
 from fedcausal.queries.count import TooFewRecordsError
-from fedcausal.queries.registry import get_query_price
+from fedcausal.queries.registry import get_query_kind, get_query_price
 from fedcausal.site.publication.answering import ApprovedTable, CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.authorization import Authority, RefusalError
 from fedcausal.site.publication.offer import describe_cohort
@@ -123,6 +123,10 @@ class AnswerComputer:
         if bodies := answerer.compute_bodies(query_ids, known):
             count = decode_arrays(known[CountQuery()])
             record_count, deviation = int(count["record_count"][0]), float(count["noise_deviation"][0])
+            # The delay must suit the slowest record, so the pass counts as if all had been as slow.
+            started_at -= record_count * sum(
+                get_query_kind(item).bound_extra_duration(item) for item in bodies
+            )
             self._wait_after_pass(answerer, started_at, record_count, deviation)
         return computed | bodies
 
