@@ -108,6 +108,12 @@ def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(t
                 directory / "results/evidence.zip"
             )
             assert client.explain_pair(graph.edges[0].source, graph.edges[0].target).tests
+            if release in RELEASES_WITH_EXPLANATIONS:
+                options = "-o", directory / "kept", "-c", cluster.get_credential_path("analyst")
+                run_fedcausal("graph", "download", SEARCH_ID, "--with-verifier", *options)
+                [wheel_path] = directory.glob("kept/verifier/*.whl")
+                assert wheel_path.name.startswith(f"fedcausal-{release}-")
+                assert "passed   verifier" in run_command("verify", directory / "kept").stdout
             status = client.wait_for_search(client.submit_search().search_id, timeout=300)
             assert status.sites == graph.sites
             check_new_graph_is_verified(client, cluster, directory, release)

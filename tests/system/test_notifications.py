@@ -85,6 +85,8 @@ def test_each_event_is_delivered_through_an_outage_and_a_failover(
     client.submit_search(search_id="<!first>", max_depth=0, site_timeout=1)
     assert "<" not in receiver.wait_for_event("search_paused", "<!first>")["text"]
     client.cancel_search("<!first>")
+    client.submit_search(search_id="without-answers", kind="stored_only")
+    receiver.wait_for_event("search_failed", "without-answers")
 
     # A receiver that never responds holds up no search, and the next leader repeats the notification.
     receiver.is_responding.clear()
