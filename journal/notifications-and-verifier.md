@@ -21,3 +21,6 @@ fingerprint, and only a directory with that file reads the credential.
 A wheel that is built at the download would be of the serving release, which after an upgrade is the wrong one. The leader stores its own before it publishes: 1.5 MB, once for each
 release. The files are not members of the bundle, which would repeat them in every download. Installed into an empty environment, an archived search's wheel and requirements
 recomputed its 49 tests identically. The requirements have no hashes, because an installation does not record those of the archives that it came from.
+
+Across a real upgrade, replicas of 0.10.0 served the wheel of 0.9.0 for a graph of that release. In an empty environment it derived both rounds of the plan again, and recomputed
+353 tests, a fit and 28 explanations identically. The site's credential is tested through `CREDENTIALS_DIRECTORY` on a running site, and not under systemd itself.
