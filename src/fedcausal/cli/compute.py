@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedcausal.cli.analyst_output import print_line
-from fedcausal.cli.operator import ClusterDirectory
+from fedcausal.cli.operator_options import ClusterDirectory
 
 if TYPE_CHECKING:
     from fedcausal.coordinator.workers.remote.credential import PoolCredential

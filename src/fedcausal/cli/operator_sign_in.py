@@ -7,7 +7,7 @@ import typer
 
 from fedcausal.cli.analyst_output import print_line
 from fedcausal.cli.durations import parse_duration
-from fedcausal.cli.operator import AdminCredential
+from fedcausal.cli.operator_options import AdminCredential
 from fedcausal.protocol.errors import InputError
 
 

@@ -7,7 +7,7 @@ import typer
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.cli.durations import parse_duration
-from fedcausal.cli.operator import AdminCredential
+from fedcausal.cli.operator_options import AdminCredential
 
 
 def set_webhook_command(

@@ -7,7 +7,7 @@ import typer
 
 from fedcausal.cli.analyst_options import CredentialOption, JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table
-from fedcausal.cli.operator import AdminCredential
+from fedcausal.cli.operator_options import AdminCredential
 
 study_app = typer.Typer(help="Run several studies on one cluster.", no_args_is_help=True)
 
