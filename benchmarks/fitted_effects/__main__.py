@@ -5,6 +5,7 @@ Usage: python -m benchmarks.fitted_effects {small,large,many_small,tiny} OUTPUT.
 
 import argparse
 import math
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from itertools import product
@@ -39,10 +40,16 @@ _SUITES: dict[str, dict[str, Any]] = {
 }
 
 
-def list_cases(suite: str, first_seed: int, repeat_count: int, settings: list[str]) -> list[Case]:
+def list_cases(
+    suite: str,
+    first_seed: int,
+    repeat_count: int,
+    settings: list[str],
+    outcomes: Sequence[tuple[Any, float]] = _OUTCOMES,
+) -> list[Case]:
     cases = []
     for seed, (_, setting, outcome) in enumerate(
-        product(range(repeat_count), settings, _OUTCOMES), first_seed
+        product(range(repeat_count), settings, outcomes), first_seed
     ):
         generator = np.random.default_rng(seed)
         treated_share, effect = generator.choice([0.05, 0.2, 0.5]), generator.choice([-0.7, -0.3, 0.4, 1.1])
@@ -90,10 +97,11 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=201)
     parser.add_argument("--repeats", type=int, default=1, help="Each has every setting and outcome once.")
     parser.add_argument("--settings", nargs="+", choices=SETTINGS, default=list(SETTINGS))
+    parser.add_argument("--links", nargs="+", default=["identity", "logit", "log"], help="Skips the others.")
     parser.add_argument("--processes", type=int, default=1)
     arguments = parser.parse_args()
     cases = list_cases(arguments.suite, arguments.first_seed, arguments.repeats, arguments.settings)
-    rows = []
+    cases, rows = [case for case in cases if case.link in arguments.links], []
     with ProcessPoolExecutor(arguments.processes) as executor:
         for row in executor.map(measure_case, cases):
             rows.append(row)

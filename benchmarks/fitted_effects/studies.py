@@ -12,14 +12,14 @@ import numpy as np
 import statsmodels.api as sm
 from scipy.linalg import block_diag
 from scipy.optimize import brentq
-from scipy.special import expit, logit
+from scipy.special import expit, logit, softmax
 
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.meta_analysis import Array as Floats
 from fedcausal.effects.meta_analysis import Combination, Estimates, combine_sites
 from fedcausal.effects.results import EffectQuestion
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
-from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, build_dictionary
+from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, VariableType, build_dictionary
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import PooledSites
@@ -33,13 +33,21 @@ _SCORE = (_AGE - 58) / 14
 # The columns of the true model. The treatment is first, and the intercept last.
 _DESIGN = np.column_stack([_DRUG, _SCORE, _SCORE**2, _MALE, _DISEASE, _SCORE * _DISEASE, np.ones(len(_AGE))])
 _HORIZON = 5.0
+# The ordinal outcome's thresholds, relative to the middle one.
+_THRESHOLDS = np.array([-1.5, 0.0, 1.3])
+# The categorical outcome's levels have these multiples of the predictor, and then these offsets.
+LEVEL_FACTORS, _LEVEL_OFFSETS = np.array([0.0, 1.0, -0.5]), np.array([0.0, 0.0, -2.5])
+_LEVEL_TYPES: dict[str, tuple[VariableType, int]] = {
+    "ordinal": ("ordinal", 4),
+    "multinomial": ("categorical", 3),
+}
 
 
 @dataclass(frozen=True)
 class Case:
     seed: int
     setting: str = "plain"
-    link: Literal["identity", "logit", "log"] = "logit"
+    link: Literal["identity", "logit", "log", "ordinal", "multinomial"] = "logit"
     outcome_share: float = 0.01
     treated_share: float = 0.2
     effect: float = 0.4
@@ -56,6 +64,7 @@ class Case:
 class PatternTotals(NamedTuple):
     """For each covariate pattern, over one site's complete cases."""
 
+    # With a column for each level of an ordinal or categorical outcome.
     outcomes: Floats
     # Records, or person-time under the log link.
     sizes: Floats
@@ -68,6 +77,9 @@ def generate_study(case: Case) -> tuple[Consortium, list[PatternTotals]]:
         for name, values in pairs[0][0].items()
         if name != "years"
     ]
+    if case.link in _LEVEL_TYPES:
+        outcome_type, level_count = _LEVEL_TYPES[case.link]
+        variables[-1] = Variable("outcome", outcome_type, tuple(map(str, range(level_count))))
     # Either end can define the subgroup. The export has values of it in all records.
     restricted_name = ("outcome", "drug")[case.seed % 2]
     dictionary = build_dictionary(
@@ -101,6 +113,13 @@ def _generate_site(case: Case, site_index: int) -> tuple[dict[str, np.ndarray], 
         columns["outcome"] = generator.normal(np.repeat(predictor, counts)).astype(np.float32)
     elif case.link == "logit":
         columns["outcome"] = draw_flags(predictor).astype(np.uint8)
+    elif case.link in _LEVEL_TYPES:
+        cumulative = expit(_THRESHOLDS - predictor[:, None])
+        if case.link == "multinomial":
+            cumulative = softmax(np.outer(predictor, LEVEL_FACTORS) + _LEVEL_OFFSETS, axis=1).cumsum(axis=1)
+            cumulative = cumulative[:, :-1]
+        is_above = generator.random((row_count, 1)) > np.repeat(cumulative, counts, axis=0)
+        columns["outcome"] = is_above.sum(axis=1, dtype=np.uint8)
     else:
         # Treated patients are followed for half as long.
         event_times = generator.exponential(np.repeat(_HORIZON / 2 / np.exp(predictor), counts))
@@ -114,6 +133,10 @@ def _generate_site(case: Case, site_index: int) -> tuple[dict[str, np.ndarray], 
         is_complete = draw_flags(0.4 + 0.7 * _SCORE + 0.8 * _DISEASE + 0.5 * _DRUG + generator.normal(0, 0.5))
         columns["disease"][~is_complete] = MISSING_CODE
     patterns = np.repeat(np.arange(len(counts)), counts)
+    if case.link in _LEVEL_TYPES:
+        table = np.zeros((len(counts), _LEVEL_TYPES[case.link][1]))
+        np.add.at(table, (patterns[is_complete], columns["outcome"][is_complete]), 1)
+        return columns, PatternTotals(table, table.sum(axis=1))
     totals = (
         np.bincount(patterns, np.where(is_complete, values, 0.0), len(counts))
         for values in (columns["outcome"], columns.get("years", 1.0))
@@ -157,18 +180,18 @@ def _fit_totals(case: Case, design: Floats, totals: PatternTotals) -> tuple[floa
     return result.params[0], result.bse[0] ** 2
 
 
-def _get_design(case: Case) -> Floats:
+def get_design(case: Case) -> Floats:
     return np.delete(_DESIGN, 3, axis=1) if case.setting == "subgroup" else _DESIGN
 
 
 def fit_exact_meta_analysis(case: Case, totals: list[PatternTotals]) -> Combination:
-    values, variances = np.transpose([_fit_totals(case, _get_design(case), item) for item in totals])
+    values, variances = np.transpose([_fit_totals(case, get_design(case), item) for item in totals])
     return combine_sites(Estimates(values, variances, np.zeros(len(totals))))
 
 
 def fit_pooled_rows(case: Case, totals: list[PatternTotals]) -> float:
     """Each site has its own intercept, and its own coefficient of the disease if those differ."""
-    design = _get_design(case)
+    design = get_design(case)
     local_columns = [-3, -1] if case.setting == "site_confounding" else [-1]
     common = np.tile(np.delete(design, local_columns, axis=1), (len(totals), 1))
     local = block_diag(*[design[:, local_columns]] * len(totals))

@@ -195,10 +195,33 @@ def test_previous_exports_serve_until_every_site_has_refreshed(consortium):
     assert roster.plan != consortium.check_graph(base).plan and not roster.earlier_plans
 
 
+def test_fit_uses_the_sites_that_have_not_refreshed_yet(consortium):
+    client, (large_site, small_site) = consortium.client, consortium.sites
+    consortium.start_sites(refresh_interval=1)
+    client.run_search()
+    names, refresh_date = consortium.model.dictionary.names[:2], date(2027, 4, 2)
+    request = FitRequest((EffectRequest(*names),))
+    set_date(refresh_date)
+    consortium.refresh_site(small_site)
+    consortium.wait_for_sites(lambda site: site.name != small_site or site.waiting.sealed_on == refresh_date)
+    assert f"The fit leaves out {small_site}," in client.estimate_fit(request).sentences[-1]
+    effect = client.estimate_effects(*names, fit=True)[0]
+    assert effect.source == "fit" and [row.site for row in effect.sites] == [large_site]
+    assert [(item.site, item.reason) for item in effect.absent_sites] == [(small_site, "no_answer")]
+    client.download_evidence(consortium.directory / "evidence.zip")
+    assert verify_bundle(consortium.directory / "evidence.zip").outcome == "consistent"
+
+    # A new search would now have both new exports.
+    consortium.refresh_site(large_site)
+    consortium.wait_for_sites(lambda site: site.waiting.sealed_on == refresh_date)
+    with pytest.raises(InputError, match="no longer offered for fits; run a new search"):
+        client.estimate_fit(FitRequest((EffectRequest(*names[::-1]),)))
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=InputError,
-    reason="the records of a previous export are deleted",
+    reason="the large site's previous records are deleted, and the small site alone fails the count gate",
 )
 def test_fit_can_start_while_the_graph_uses_a_previous_export(consortium):
     client, (first, _) = consortium.client, consortium.sites

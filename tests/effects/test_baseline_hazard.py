@@ -4,9 +4,13 @@ import math
 
 import numpy as np
 import pytest
+import statsmodels.api as sm
 
+from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generate_study, get_design
+from fedcausal.effects import equations
 from fedcausal.effects.fit import run_fit
-from fedcausal.effects.fit_records import decode_fit, encode_fit
+from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
+from fedcausal.effects.planning import plan_fits
 from fedcausal.evidence.verification.fit_checks import check_fits
 from fedcausal.protocol.dictionary import FollowUp
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
@@ -35,3 +39,27 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
     assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
     assert (stored := decode_fit(encode_fit(fit))) == fit
     assert not check_fits([encode_fit(stored)], study.roster, study.sites, ()).problems
+
+
+@pytest.mark.parametrize(("treated_share", "effect"), [(0.05, -1.1), (0.05, 1.1), (0.9, 1.1)])
+def test_mean_weight_is_that_of_the_exact_sandwich_variance(treated_share, effect, monkeypatch):
+    case = Case(1, "plain", "log", 0.2, treated_share, effect, site_count=1, row_count=600_000)
+    consortium, [totals] = generate_study(case)
+    estimates, estimate_mean_weight = [], equations.estimate_mean_weight
+
+    def record_mean_weight(*arguments):
+        estimates.append(estimate_mean_weight(*arguments))
+        return estimates[-1]
+
+    monkeypatch.setattr(equations, "estimate_mean_weight", record_mean_weight)
+    [plan] = plan_fits(consortium, [QUESTION], {"site_00": FitBudget(ALLOWANCE, ALLOWANCE)}, 1.0)
+    run_fit(plan, consortium.source)
+
+    is_used = totals.sizes > 0
+    design, years, events = get_design(case)[is_used], totals.sizes[is_used], totals.outcomes[is_used]
+    rates = sm.GLM(events / years, design, sm.families.Poisson(), var_weights=years).fit().fittedvalues
+    # The log link's weights, at the longest follow-up of 5 years.
+    weights = 1 / np.sqrt(1 + (2 * 5 * rates) ** 2)
+    inverse = np.linalg.inv(design.T * (weights * rates * years) @ design)
+    sandwich = inverse @ (design.T * (weights**2 * rates * years) @ design) @ inverse
+    assert 0.9 < estimates[0] / (sandwich[0, 0] / inverse[0, 0]) < 1.35

@@ -29,6 +29,8 @@ _TYPICAL_STEP = 0.05
 # A squared step of this many variances is not taken for noise.
 _LARGE_STEP_RATIO = 4.0
 _MAX_VARIANCE_INFLATION = 50.0
+# Predictors vary within a group, so its mean weight falls more slowly than the weight of its mean predictor.
+_UPWARD_SHIFT_SHARE, _MAX_WEIGHT_SHIFT = 0.7, 2.0
 # A larger change of the predictor leaves an error that this allowance may not cover.
 MAX_REMAINING_STEP = 0.8
 
@@ -84,7 +86,7 @@ def estimate_dispersions(estimand: Estimand, items: Sequence[CohortSums]) -> Arr
     """Return each cohort's ratio of the scores' variance to their information.
 
     It is the residual variance of a linear model, and the overdispersion of a count. The model's own variance
-    of 1 is right for odds and hazards, and an upper bound for a risk ratio.
+    of 1 is right for odds, and an upper bound for a risk ratio and a hazard ratio.
     """
     if estimand.measure not in ("slope", "risk_difference", "rate_ratio"):
         return np.ones(len(items))
@@ -103,6 +105,28 @@ def estimate_dispersions(estimand: Estimand, items: Sequence[CohortSums]) -> Arr
     means = priors * max(share, min(max(share, 0.0) + error, 1.0))
     prior_variances = (_DISPERSION_DEVIATION * means) ** 2 + least**2
     return np.asarray(np.maximum(means + (values - means) / (1 + variances / prior_variances), least))
+
+
+def estimate_mean_weight(estimand: Estimand, items: Sequence[CohortSums], solution: Solution) -> float:
+    """Return the dispersion of a hazard ratio's contrast, which is the mean weight of the records behind it.
+
+    The log link gives a record the weight w = 1 / sqrt(1 + c * exp(2 * predictor)). The information sums w h
+    and the scores' variance w**2 h, whose total is the sum of squared residuals. That determines c. The two
+    groups of the exposure then get the weights of their mean predictors, and the smaller group counts most.
+    """
+    total = sum(item.sums.information[0, 0] for item in items)
+    error = math.hypot(*(item.sums.residual_square_deviation for item in items))
+    square_sum = sum(item.sums.residual_square_sum for item in items) + NORMAL_QUANTILE * error
+    if not (estimand.exposed_share and 0 < square_sum < total):
+        return 1.0
+    products, coefficients = solution.mean_products, np.mean([item.start for item in items], axis=0)
+    # Of the information. The exposure's term is centered at its share of the records.
+    share = float(np.clip(estimand.exposed_share + products[0, 1], 1e-3, 1 - 1e-3))
+    covariance = (products[1] - products[0, 1] * products[0]) @ coefficients
+    shifts = np.clip(covariance / np.array([share, share - 1]), -_MAX_WEIGHT_SHIFT, _MAX_WEIGHT_SHIFT)
+    shifts = np.minimum(shifts, _UPWARD_SHIFT_SHARE * shifts)
+    weights = 1 / np.sqrt(1 + ((total / square_sum) ** 2 - 1) * np.exp(2 * shifts))
+    return float(weights @ [1 - share, share])
 
 
 def estimate_residual_deviation(items: Sequence[CohortSums], solution: Solution) -> float:
@@ -207,6 +231,8 @@ def list_estimates(
         weights @ steps.covariances @ weights.mT + sensitivities * own_errors[:, None] @ sensitivities.mT
     )
     predicted = weights @ steps.predicted_covariances @ weights.mT
+    dispersions = np.array([item.dispersion for item in solution.equations])
+    sampling_variances = dispersions[:, None] * (sensitivities * weights).sum(axis=2)
     is_usable = np.asarray(weights.any(axis=2) & ~(weights * ~steps.is_free[:, None]).any(axis=2))
     values = np.einsum("cki,ci->ck", weights, starts + steps.steps) + correction
     start_values = np.einsum("cki,ci->ck", weights, starts)
@@ -221,6 +247,7 @@ def list_estimates(
             values[row],
             covariances[row],
             predicted[row],
+            sampling_variances[row],
             is_usable[row],
             biases[row] + (item.cohort.tail_biases or 0.0),
             start_values[row],
@@ -241,6 +268,7 @@ def _extrapolate_polynomials(
     steps, (corrections, bounds) = solution.steps, np.zeros((2, weights.shape[1]))
     coefficients = np.array([item.start for item in solution.equations]) + steps.steps
     sizes = np.square([item.scales[0] for item in solution.equations])[:, None] * weights.any(axis=2)
+    shares = sizes / sizes.sum(axis=0).clip(1e-300)
     for own_degrees in degrees.values():
         upper = [
             index for index, degree in own_degrees.items() if degree > max(2, max(own_degrees.values()) / 2)
@@ -248,11 +276,13 @@ def _extrapolate_polynomials(
         # What the terms `upper` add to each contrast, by being in the model. A term that a cohort does
         # not estimate has a row of zeros.
         blocks = steps.inverses[:, upper][:, :, upper] + np.eye(len(upper)) * ~steps.is_free[:, upper, None]
-        shifts = weights @ steps.inverses[:, :, upper] @ np.linalg.solve(blocks, coefficients[:, upper, None])
-        mean_shifts = (sizes * shifts[:, :, 0]).sum(axis=0) / sizes.sum(axis=0).clip(1e-300)
+        loadings = shares[:, :, None] * (weights @ steps.inverses[:, :, upper] @ np.linalg.inv(blocks))
+        mean_shifts = np.einsum("cki,ci->k", loadings, coefficients[:, upper])
+        variances = np.einsum("cki,cij,ckj->k", loadings, steps.covariances[:, upper][:, :, upper], loadings)
         # A smooth confounder can act through low degrees, but not through the upper half of all.
         corrections += mean_shifts * (max(own_degrees.values()) == CURVE_BASIS_SIZE)
-        bounds += np.abs(mean_shifts)
+        # The error of the coefficients adds `variances` to the square, and confounds nothing.
+        bounds += np.sqrt(np.maximum(mean_shifts**2 - variances, 0.0))
     return corrections, _OMITTED_DEGREE_RATIO * bounds
 
 

@@ -20,6 +20,7 @@ from fedcausal.effects.baseline_hazard import (
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
 from fedcausal.effects.meta_analysis import Array
+from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
@@ -106,8 +107,8 @@ def _decode_sums(
     return {index: item for index, item in enumerate(items) if item}
 
 
-def _solve_round(plan: FitPlan, items: Sequence[CohortSums]) -> Solution:
-    dispersions = equations.estimate_dispersions(plan.estimand, items)
+def _solve_round(plan: FitPlan, items: Sequence[CohortSums], mean_weight: float = 1.0) -> Solution:
+    dispersions = mean_weight * equations.estimate_dispersions(plan.estimand, items)
     if plan.estimand.measure == "risk_difference":
         dispersions *= _estimate_variance_ratio(plan, items)
     systems = list(map(equations.build_equations, items, dispersions))
@@ -204,6 +205,8 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
         return FitResult(
             refusal=f"the fit did not converge: its last step changes the linear predictor by {step:.2g}"
         )
+    if plan.estimand.measure == "hazard_ratio":
+        solution = _solve_round(plan, items, equations.estimate_mean_weight(plan.estimand, items, solution))
     absent_sites = list(plan.absent_sites)
     answered_sites = {plan.cohorts[index].site for index in answered_indices}
     for site in set(plan.site_names) - {item.cohort.site for item in items}:
@@ -214,5 +217,5 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
         )
     estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
     if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit")):
-        return FitResult(effects)
+        return FitResult(effects, cut_estimates=list_cut_estimates(plan, estimates) if plan.is_cut else ())
     return FitResult(refusal="no site released the sums of the exposure")

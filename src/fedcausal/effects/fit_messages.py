@@ -1,6 +1,6 @@
 """Requests for effects and fits, and what the cluster reports about a fit."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from fedcausal.effects.fit_records import Fit
 from fedcausal.effects.results import EffectQuestion, RequestedMeasure
+from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import InputError
 
 _Name = Annotated[str, Meta(max_length=256)]
@@ -109,7 +110,9 @@ def describe_fit(fit: Fit, state: FitState = "planned") -> FitStatus:
     )
 
 
-def summarize_fits(statuses: list[FitStatus], remaining_share: float) -> FitEstimate:
+def summarize_fits(
+    statuses: list[FitStatus], remaining_share: float, refreshed_sites: Sequence[str] = ()
+) -> FitEstimate:
     new = [status for status in statuses if status.state == "planned"]
     share = round(sum(status.share for status in new), 4)
     sentences = [
@@ -119,6 +122,11 @@ def summarize_fits(statuses: list[FitStatus], remaining_share: float) -> FitEsti
         else f"{status.title}: fit {status.fit_id} has already been paid for."
         for status in statuses
     ]
+    if new and refreshed_sites:
+        sentences.append(
+            f"The fit leaves out {join_some_names(refreshed_sites)}, whose new exports wait for the other "
+            "sites. It ends when one of those refreshes. To include all, fit on a search after that."
+        )
     rho, floor_share = sum(item.rho for item in new), sum(item.floor_share for item in new)
     price = (
         f"The price is {100 * share:.3g}% of each site's yearly allowance for fits (rho {rho:.3g}, floor "

@@ -15,7 +15,7 @@ from fedcausal.protocol.family_queries import Family, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
-FIT_CODE_VERSION = 2
+FIT_CODE_VERSION = 3
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
 
@@ -55,6 +55,8 @@ class Estimand(msgspec.Struct, frozen=True):
     outcome_share: float = 0.0
     # Sentences about the model, which follow each estimate.
     notes: tuple[str, ...] = ()
+    # If the only contrast compares two levels: the share of the records in the second. Otherwise 0.
+    exposed_share: float = 0.0
 
 
 class ModelCohort(msgspec.Struct, frozen=True):
@@ -114,6 +116,16 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
         return self.estimand.measure == "hazard_ratio" and not self.family.time_term_indices
 
     @property
+    def is_cut(self) -> bool:
+        """Whether the model is one of an ordinal outcome's cumulative logits.
+
+        The logits of a categorical outcome differ by their filter, which selects the two compared levels.
+        """
+        name = self.estimand.question.outcome
+        is_paired = any((item.variable, sum(item.values)) == (name, 2) for item in self.family.filters)
+        return self.estimand.measure == "odds_ratio" and self.model_count > 1 and not is_paired
+
+    @property
     def site_names(self) -> list[str]:
         return sorted({cohort.site for cohort in self.cohorts})
 
@@ -159,10 +171,28 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
         return [keys[index] for index in self.answered_indices or ()]
 
 
+class CutEstimate(msgspec.Struct, frozen=True, array_like=True):
+    """One cohort's log odds ratio at one cut of an ordinal outcome."""
+
+    # In `FitPlan.cohorts`, and in `Estimand.contrasts`.
+    cohort_index: int
+    contrast_index: int
+    record_count: float
+    value: float
+    # The sampling errors of two cuts correlate, and their privacy noise does not.
+    sampling_variance: float
+    noise_variance: float
+    # Of both, without the cohort's own sums. Only this gives weights.
+    predicted_variance: float
+    bias: float
+
+
 class FitResult(msgspec.Struct, frozen=True):
     effects: tuple[Effect, ...] = ()
     # Why there is no effect.
     refusal: str = ""
+    # For a cut of an ordinal outcome: what the common odds ratio needs. Empty before release 0.10.0.
+    cut_estimates: tuple[CutEstimate, ...] = ()
 
 
 class Fit(msgspec.Struct, frozen=True):

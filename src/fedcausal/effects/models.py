@@ -49,6 +49,8 @@ class Exposure(NamedTuple):
     # The reported difference, in the feature's units and in standard deviations.
     step: float = 1.0
     size: float = 1.0
+    # As `Estimand.exposed_share`.
+    share: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -157,9 +159,11 @@ def build_exposure(scope: Scope) -> Exposure:
         return Exposure([line], [label], step / terms.get_line_unit(line), step / deviation)
     if len(levels := scope.rank_levels(variable.name)[:MAX_REPORTED_LEVEL_COUNT]) < 2:
         raise EffectRefusedError(wording.describe_too_few_records([variable.name]))
+    counts = pool_level_counts(scope.cohorts, variable.name)[levels]
     return Exposure(
         [terms.build_indicator(variable, [level]) for level in levels[1:]],
         [wording.describe_exposure(variable, (level, levels[0])) for level in levels[1:]],
+        share=float(counts[1] / counts.sum()) if len(levels) == 2 else 0.0,
     )
 
 
@@ -258,7 +262,12 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     notes = [wording.describe_limits(scope.get_variable(item.variable), *item.knots) for item in lines]
     notes += [wording.describe_common_levels(name, len(scope.rank_levels(name))) for name in restricted_names]
     estimand = Estimand(
-        question, response.measure, contrasts, float(response.share), tuple(filter(None, notes))
+        question,
+        response.measure,
+        contrasts,
+        float(response.share),
+        tuple(filter(None, notes)),
+        0.0 if modifiers else exposure.share,
     )
     return Model(estimand, family, len(main_terms), exposure, response.unit, modifiers)
 

@@ -28,6 +28,7 @@ def prepare_fits(
     budgets: Mapping[str, FitBudget],
     stored_fits: Sequence[Fit],
     total_share: float | None = None,
+    refreshed_sites: Collection[str] = (),
 ) -> list[Fit]:
     """Return the fits that answer `questions`: stored ones, or new ones at their first round.
 
@@ -38,7 +39,9 @@ def prepare_fits(
     if total_share and total_share > sum(fit.plan.share for fits in stored.values() for fit in fits) + 0.005:
         stored = {question: [] for question in stored}
     new_questions = [key for key, fits in stored.items() if not fits or len(fits) < fits[0].plan.model_count]
-    plans = plan_fits(consortium, new_questions, budgets, total_share) if new_questions else []
+    plans = (
+        plan_fits(consortium, new_questions, budgets, total_share, refreshed_sites) if new_questions else []
+    )
     kept = [fit for question, fits in stored.items() if question not in new_questions for fit in fits]
     return [*kept, *map(start_fit, plans)]
 
@@ -48,21 +51,30 @@ def plan_fits(
     questions: Sequence[EffectQuestion],
     budgets: Mapping[str, FitBudget],
     total_share: float | None = None,
+    refreshed_sites: Collection[str] = (),
 ) -> list[FitPlan]:
     """Return a plan for each model of each question, or raise EffectRefusedError.
 
     `budgets` has the sites that still offer the roster's cohorts. `total_share` of each one's allowance is
     divided among the models. By default each takes what reaches `TARGET_WIDTH_RATIO`, and all at most 1.
+    No search can use the new exports of `refreshed_sites` yet, so their absence does not refuse the fit.
     """
     scopes = [find_scope(consortium, question) for question in questions]
     site_names = sorted({cohort.site for scope in scopes for cohort in scope.cohorts})
+    excused_sites = [name for name in site_names if name in refreshed_sites]
+    if excused_sites == site_names:
+        raise EffectRefusedError(
+            "every site with these variables has replaced the graph's export; run a new search once the "
+            "other sites that are due have refreshed, and fit on its graph"
+        )
+    site_names = [name for name in site_names if name not in excused_sites]
     allowances = {name: budget.allowance for name, budget in budgets.items() if budget.allowance.rho}
     max_absent_count = math.floor(MAX_ABSENT_SITE_SHARE * len(site_names) + 1e-9)
     if len(changed_sites := [name for name in site_names if name not in allowances]) > max_absent_count:
         raise EffectRefusedError(
             f"the graph's records of {join_some_names(changed_sites)} are no longer offered for fits; "
-            "run a new search, and fit on its graph. In the first 14 days of a quarter, a new graph has the "
-            "new exports only once every site that is due has refreshed"
+            "run a new search, and fit on its graph. In the first 14 days of a quarter, that fit can lack "
+            "the sites that have refreshed before the others"
         )
     predictions = [item for scope in scopes for item in predict_models(scope, allowances)]
     shares = np.array([_find_least_share(item) for item in predictions])
@@ -79,7 +91,7 @@ def plan_fits(
             + (advice if percentage else "a site's next year of exports brings a new allowance")
         )
     return [
-        _build_plan(consortium, item, float(share), budgets, unpaid_sites)
+        _build_plan(consortium, item, float(share), budgets, [*unpaid_sites, *excused_sites])
         for item, share in zip(predictions, shares, strict=True)
     ]
 

@@ -32,6 +32,12 @@ _LAST_ROUND_SHARE = 1 - 3 * CHEAP_ROUND_SHARE
 # Of the noise's variance: in any fit, and for each term. Coefficients raise the noise floor, and clipping
 # weights lower the information.
 _NOISE_INFLATION, _TERM_NOISE_INFLATION = 1.2, 0.02
+# With time terms. Their noise reaches an exposure that changes the follow-up, which no marginal shows.
+# See journal/baseline-hazard.md.
+_TIME_NOISE_INFLATION = 3.0
+# A detailed hazard model's curves and products have this weight, which leaves more of the floor to its time
+# terms. With fewer of them it gains nothing.
+_FURTHER_TERM_WEIGHT = 0.5
 # Information is the count of events for a rare outcome, and of records for a linear model. A fit gets one
 # curve or product for this much of it in all cohorts.
 _INFORMATION_PER_TERM = 200
@@ -126,6 +132,9 @@ def _limit_terms(scope: Scope, model: Model) -> Model:
     family = replace(
         family, terms=tuple(terms[:term_count]), complete_share=round(max(filter_share, 1e-3), 3)
     )
+    if family.time_term_indices and is_detailed:
+        weights = (1.0,) * main_count + (_FURTHER_TERM_WEIGHT,) * (len(family.terms) - main_count)
+        family = replace(family, term_weights=weights)
     return dataclasses.replace(model, family=family)
 
 
@@ -170,6 +179,8 @@ def _predict_cohort(
     if family.link == "log":
         # The link weights a record down as its fitted value approaches the largest one.
         inflation *= 1 + (math.exp(site_model.terms[0].coefficient) / site_model.max_variance) ** 2
+    if family.time_term_indices:
+        inflation *= _TIME_NOISE_INFLATION
     # The noise on a covariate's scores reaches the exposure in proportion to their squared correlation.
     noise_ratios: dict[str, list[float]] = {name: [] for name in own_shares}
     for index, term in enumerate(family.terms[: model.main_term_count], 1):

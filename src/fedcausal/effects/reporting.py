@@ -1,7 +1,7 @@
 """Turns the cohorts' Newton steps into effects, by site and combined."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from statistics import NormalDist
 from typing import NamedTuple
 
@@ -37,6 +37,8 @@ class CohortEstimate(NamedTuple):
     values: Array
     covariances: Array
     predicted_covariances: Array
+    # The part of the diagonal of `covariances` that is not privacy noise.
+    sampling_variances: Array
     is_usable: np.ndarray
     # The allowance for the error of one Newton step.
     biases: Array
@@ -176,12 +178,21 @@ def _build_site_row(measure: Measure, bounds: Array, estimates: Sequence[CohortE
 
 
 def _test_interaction(estimand: Estimand, estimates: Sequence[CohortEstimate]) -> float | None:
-    """Compare each level of `by` with the first, within each site, and apply Bonferroni's correction."""
-    identity, p_values = np.eye(len(estimand.contrasts)), []
-    for index, contrast in enumerate(estimand.contrasts):
-        if contrast.reference_index is not None and (
-            intervals := combine_contrast(estimates, identity[index] - identity[contrast.reference_index])
-        ):
+    """Compare each level of `by` with the first, within each site."""
+    identity = np.eye(len(estimand.contrasts))
+    differences = (
+        identity[index] - identity[contrast.reference_index]
+        for index, contrast in enumerate(estimand.contrasts)
+        if contrast.reference_index is not None
+    )
+    return compute_p_value(combine_contrast(estimates, weights) for weights in differences)
+
+
+def compute_p_value(differences: Iterable[Intervals | None]) -> float | None:
+    """Test that all combined `differences` are 0, with Bonferroni's correction."""
+    p_values = []
+    for intervals in differences:
+        if intervals:
             mean, _, upper = intervals.combined.tolist()
             p_values.append(2 * NormalDist().cdf(-NORMAL_QUANTILE * math.fabs(mean) / (upper - mean)))
     return float(f"{min(len(p_values) * min(p_values), 1.0):.2g}") if p_values else None

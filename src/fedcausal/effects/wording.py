@@ -26,9 +26,6 @@ CONSTANT_RATE_NOTE = (
     "It compares events per person-time, and so also reflects unequal follow-up if the hazard changes with "
     "time; `effect --fit` gives the hazard ratio."
 )
-COMMON_ODDS_NOTE = (
-    "It is the mean over the cuts, and the proportional-odds ratio if their odds ratios are equal."
-)
 
 
 def choose_step(deviation: float) -> float:
@@ -52,6 +49,11 @@ def describe_rate_ratio(outcome_name: str) -> str:
 def describe_common_odds_ratio(first_cut_title: str, outcome_name: str) -> str:
     _, _, contrast = first_cut_title.partition(" or higher ")
     return f"Common odds ratio of higher {isolate_name(outcome_name)} {contrast}"
+
+
+def describe_common_odds(p_value: float | None) -> str:
+    note = "It is a weighted mean over the cuts, and the proportional-odds ratio if their ratios are equal."
+    return note if p_value is None else f"{note} Test of that equality: {_format_p_value(p_value)}."
 
 
 def describe_level_outcome(measure: Measure, outcome: Variable, level: int, reference: int | None) -> str:
@@ -82,8 +84,7 @@ def describe_limits(variable: Variable, lower: float, upper: float) -> str:
 def describe_effect(effect: Effect) -> str:
     sentences = [describe_combination(effect.measure, effect.combined, effect.prediction, len(effect.sites))]
     if effect.interaction_p_value is not None:
-        p_value = effect.interaction_p_value
-        sentences.append(f"Test of interaction: p {'< 0.0001' if p_value < 1e-4 else f'= {p_value:g}'}.")
+        sentences.append(f"Test of interaction: {_format_p_value(effect.interaction_p_value)}.")
     if effect.e_value and effect.e_value.bound > 1:
         sentences.append(
             f"E-value {effect.e_value.estimate:g}, and {effect.e_value.bound:g} for the interval."
@@ -182,6 +183,10 @@ def describe_absence(
     if lacking:
         return AbsentSite(site, "lacks_covariate", f"does not hold {join_some_names(lacking)}")
     return AbsentSite(site, "too_noisy", "has too few records, or too much privacy noise, for an estimate")
+
+
+def _format_p_value(p_value: float) -> str:
+    return "p < 0.0001" if p_value < 1e-4 else f"p = {p_value:g}"
 
 
 def _format_numbers(interval: Interval) -> tuple[str, ...]:

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.fits.budgets import read_fit_budgets
+from fedcausal.coordinator.fits.budgets import find_refreshed_sites, read_fit_budgets
 from fedcausal.coordinator.http.graph_routes import resolve_graph
 from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.state.commands.fits import SubmitFits
@@ -72,15 +72,17 @@ async def _plan_fits(
 ) -> tuple[list[Fit], FitEstimate]:
     store = context.node.store
     digests = context.state.list_fit_digests(graph.roster_version, includes_active=True)
-    budgets = await read_fit_budgets(store, await store.read_roster(graph.roster_version))
-    task = messages.PlanFits(replace(graph, fit_digests=digests), request, budgets)
+    roster = await store.read_roster(graph.roster_version)
+    budgets = await read_fit_budgets(store, roster)
+    refreshed_sites = await find_refreshed_sites(context.node.services, roster, budgets)
+    task = messages.PlanFits(replace(graph, fit_digests=digests), request, budgets, refreshed_sites)
     fits = msgspec.json.decode(await context.node.services.run_fit_task(task), type=list[Fit])
     records = (context.state.fits.get(fit.plan.fit_id) for fit in fits)
     statuses = [
         record.status if record else describe_fit(fit) for fit, record in zip(fits, records, strict=True)
     ]
     remaining_share = statistics.median([budget.remaining_share for budget in budgets.values()] or [0.0])
-    return fits, summarize_fits(statuses, round(remaining_share, 4))
+    return fits, summarize_fits(statuses, round(remaining_share, 4), refreshed_sites)
 
 
 def _build_record(context: Context, graph: messages.GraphReference, fit: Fit, content: bytes) -> FitRecord:

@@ -135,6 +135,8 @@ class PlanFits(Message, frozen=True):
     graph: GraphReference
     request: FitRequest
     budgets: dict[str, FitBudget]
+    # As in `plan_fits`.
+    refreshed_sites: tuple[str, ...] = ()
 
 
 class AdvanceFit(Message, frozen=True):

@@ -207,7 +207,9 @@ class TaskRunner:
         request = task.request
         estimator = self._find_explainer(task.graph).get_estimator(request.effects)
         questions = [question for item in request.effects for question in item.list_questions()]
-        return prepare_fits(estimator.consortium, questions, task.budgets, estimator.fits, request.share)
+        return prepare_fits(
+            estimator.consortium, questions, task.budgets, estimator.fits, request.share, task.refreshed_sites
+        )
 
     def _advance_fit(self, task: messages.AdvanceFit) -> Fit:
         fit = decode_fit(self._channel.read_segment(task.fit_digest))
