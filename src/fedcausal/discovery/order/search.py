@@ -9,15 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.discovery.order.stepwise import (
-    PARENT,
-    USEFUL,
-    Fits,
-    Model,
-    compute_pair_cost,
-    create_fits,
-    fit_feature,
-)
+from fedcausal.discovery.order.stepwise import PARENT, USEFUL, Fits, Model, create_fits, fit_feature
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import MIN_PROPOSED_EFFECT, MIN_RESIDUAL_VARIANCE, PROPOSAL_Z
 from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
@@ -63,31 +55,47 @@ def create_model(
 
 
 @compile_subroutine
+def _list_features(starts: Indices, variable: int) -> range:
+    """An unsigned index saves numba's check for a negative one, which doubles the time of a swap."""
+    return range(np.uint64(starts[np.uint64(variable)]), np.uint64(starts[np.uint64(variable + 1)]))
+
+
+@compile_subroutine
 def _refit_variable(
-    model: Model, variable: int, other: int, is_candidate: NDArray[np.bool_], fits: Fits, is_trial: bool
+    model: Model, variable: int, other: int, is_added: bool, fits: Fits, is_trial: bool
 ) -> float:
-    """Refit `variable` after `other` became or ceased to be a candidate. Return the change in cost."""
+    """Refit `variable` after `other` became or ceased to be a candidate. Return the change in cost.
+
+    `fits.is_candidate` has the variables before both.
+    """
     starts, change = model.starts, 0.0
-    role = USEFUL if is_candidate[starts[other]] else PARENT
-    for feature in range(starts[variable], starts[variable + 1]):
+    role, sign = (USEFUL, 1.0) if is_added else (PARENT, -1.0)
+    for feature in _list_features(starts, variable):
         is_affected = False
-        for index in range(starts[other], starts[other + 1]):
+        for index in _list_features(starts, other):
             is_affected |= fits.roles[feature, index] == role
         if is_affected:
-            change += fit_feature(model, feature, is_candidate, fits, is_trial)
-        elif model.is_pairwise:
-            for index in range(starts[other], starts[other + 1]):
-                cost = compute_pair_cost(model, fits, feature, feature, index) * (1 if role == USEFUL else -1)
+            _set_candidate(starts, other, fits.is_candidate, is_added)
+            for index in _list_features(starts, variable):
+                fits.is_candidate[index] = index < feature
+            change += fit_feature(model, np.int64(feature), fits.is_candidate, fits, is_trial)
+            _set_candidate(starts, other, fits.is_candidate, False)
+            _set_candidate(starts, variable, fits.is_candidate, False)
+        else:
+            for index in _list_features(starts, other):
+                cost = fits.pair_costs[feature, index] * sign
                 change += cost
-                fits.costs[feature] += 0.0 if is_trial else cost
-        is_candidate[feature] = True
-    _set_candidate(starts, variable, is_candidate, False)
+                if not is_trial:
+                    fits.costs[feature] += cost
     return change
 
 
 @compile_subroutine
 def _set_candidate(starts: Indices, variable: int, is_candidate: NDArray[np.bool_], value: bool) -> None:
-    for feature in range(starts[variable], starts[variable + 1]):
+    """A plain loop would become a call of memset, and most variables have one feature."""
+    first = np.uint64(starts[np.uint64(variable)])
+    is_candidate[first] = value
+    for feature in range(first + np.uint64(1), np.uint64(starts[np.uint64(variable + 1)])):
         is_candidate[feature] = value
 
 
@@ -102,34 +110,27 @@ def move_variable(
     fits: Fits,
     is_trial: bool,
     changes: Floats,
-) -> tuple[int, float]:
-    """Swap the variable at `position` towards `stop`. Return the best position passed, and its cost change.
+) -> None:
+    """Swap the variable at `position` towards `stop`. `changes` receives the cost change of each position.
 
-    A trial changes neither `order` nor the other variables' fits. `changes` receives the cost change of each
-    position passed.
+    A trial changes neither `order` nor the other variables' fits.
     """
-    model, order, is_ordered, fits = borrow_arrays((model, order, is_ordered, fits))
+    model, order, is_ordered, fits, changes = borrow_arrays((model, order, is_ordered, fits, changes))
     starts, variable, step = model.starts, order[position], 1 if stop > position else -1
-    is_candidate = fits.is_candidate
     for index, other in enumerate(order):
-        _set_candidate(starts, other, is_candidate, index < position)
-    best_position, best_change, change = position, 0.0, 0.0
+        _set_candidate(starts, other, fits.is_candidate, index < position)
+    best_change, change, is_fixed = 0.0, 0.0, is_ordered[variable]
     for index in range(position + step, stop + step, step):
         other = order[index]
-        if is_ordered[variable, other] or change > best_change + barrier:
+        if is_fixed[other] or change > best_change + barrier:
             break
-        _set_candidate(starts, other, is_candidate, False)
-        _set_candidate(starts, variable, is_candidate, step < 0)
-        change += _refit_variable(model, other, variable, is_candidate, fits, is_trial)
-        _set_candidate(starts, variable, is_candidate, False)
-        _set_candidate(starts, other, is_candidate, step > 0)
-        change += _refit_variable(model, variable, other, is_candidate, fits, False)
-        changes[index] = change
-        if change < best_change + 1e-7:
-            best_position, best_change = index, min(change, best_change)
+        _set_candidate(starts, other, fits.is_candidate, False)
+        change += _refit_variable(model, other, variable, step < 0, fits, is_trial)
+        change += _refit_variable(model, variable, other, step > 0, fits, False)
+        _set_candidate(starts, other, fits.is_candidate, step > 0)
+        changes[index], best_change = change, min(best_change, change)
         if not is_trial:
             order[index - step], order[index] = other, variable
-    return best_position, best_change
 
 
 @compile_subroutine

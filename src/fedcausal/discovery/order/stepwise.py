@@ -7,6 +7,7 @@ takes about k * n operations, where a new factorization would take k * k * n / 2
 from typing import NamedTuple
 
 import numpy as np
+from numba.cpython.unsafe.numbers import trailing_zeros
 from numpy.typing import NDArray
 
 from fedcausal.independence.moment.covariances import Floats, Indices
@@ -18,6 +19,8 @@ from fedcausal.numerics.row_operations import subtract_rows
 _MAX_PARENT_COUNT = 160
 # A useful feature would be added if it became a candidate.
 USEFUL, PARENT = 1, 2
+# Covers the rounding errors between a comparison of products and that of their quotients.
+_ROUNDING_FACTOR = 1 + 1e-9
 
 
 class Model(NamedTuple):
@@ -47,9 +50,14 @@ class Fits(NamedTuple):
     covariances: Floats
     variances: Floats
     roles: NDArray[np.int8]
+    # The cost of each feature if it is a candidate and no parent. Only the pairwise score has any.
+    pair_costs: Floats
     # Scratch space, by parent and by feature.
     weights: Floats
     update: Floats
+    # One byte for each feature, and the same memory as words.
+    flags: NDArray[np.bool_]
+    flag_words: NDArray[np.uint64]
     is_candidate: NDArray[np.bool_]
 
 
@@ -57,6 +65,7 @@ def create_fits(model: Model) -> Fits:
     """Return regressions without parents."""
     size = len(model.matrix)
     row_count, width = size + np.diff(model.starts).max() + 1, min(size, _MAX_PARENT_COUNT)
+    flag_words = np.zeros(-(-size // 8), np.uint64)
     return Fits(
         counts=np.zeros(row_count, np.int64),
         costs=np.zeros(row_count),
@@ -67,8 +76,11 @@ def create_fits(model: Model) -> Fits:
         covariances=np.resize(model.matrix, (row_count, size)),
         variances=np.tile(model.matrix.diagonal(), (row_count, 1)),
         roles=np.zeros((row_count, size), np.int8),
+        pair_costs=np.zeros((row_count, size)),
         weights=np.empty(width),
         update=np.empty(size),
+        flags=flag_words.view(np.bool_)[:size],
+        flag_words=flag_words,
         is_candidate=np.zeros(size, np.bool_),
     )
 
@@ -92,18 +104,7 @@ def fit_feature(
             _remove_parent(model, fits, row, position)
     for _ in range(1 if is_trial else 3):
         while fits.counts[row] < len(parents):
-            residual, best, best_excess = covariances[target], -1, 0.0
-            for index in range(len(is_candidate)):
-                square = covariances[index] * covariances[index]
-                if is_candidate[index] & (square > penalties[index] * residual * variances[index]):
-                    gain = square / variances[index]
-                    is_valid = (
-                        variances[index] > model.floors[index] and residual - gain > model.floors[target]
-                    )
-                    bias = _compute_squared_bias(model, target, index, covariances[index])
-                    excess = gain - penalties[index] * residual - bias / variances[index]
-                    if is_valid and excess > best_excess:
-                        best, best_excess = index, excess
+            best = _find_best_candidate(model, fits, row, target, is_candidate)
             if best < 0:
                 break
             _add_parent(model, fits, row, target, best)
@@ -138,13 +139,41 @@ def fit_feature(
 
 
 @compile_subroutine
+def _find_best_candidate(
+    model: Model, fits: Fits, row: int, target: int, is_candidate: NDArray[np.bool_]
+) -> int:
+    """Return the feature whose gain exceeds its penalty most, or -1.
+
+    A vectorized loop without divisions first flags the few candidates whose excess can be positive.
+    """
+    penalties, covariances, variances = model.penalties[target], fits.covariances[row], fits.variances[row]
+    residual, best, best_excess, flags = covariances[target], -1, 0.0, fits.flags
+    for index in range(len(flags)):
+        square = covariances[index] * covariances[index]
+        limit = penalties[index] * residual * variances[index]
+        bias = _compute_squared_bias(model, target, index, covariances[index])
+        flags[index] = is_candidate[index] & (square > limit) & (square * _ROUNDING_FACTOR > limit + bias)
+    for word_index, word in enumerate(fits.flag_words):
+        while word:
+            index = 8 * word_index + np.int64(trailing_zeros(word)) // 8
+            word &= word - np.uint64(1)
+            gain = covariances[index] * covariances[index] / variances[index]
+            is_valid = (variances[index] > model.floors[index]) & (residual - gain > model.floors[target])
+            bias = _compute_squared_bias(model, target, index, covariances[index])
+            excess = gain - penalties[index] * residual - bias / variances[index]
+            if is_valid & (excess > best_excess):
+                best, best_excess = index, excess
+    return best
+
+
+@compile_subroutine
 def _compute_squared_bias(model: Model, target: int, feature: int, partial_covariance: float) -> float:
     bias = model.bias_share * (model.matrix[target, feature] - partial_covariance)
     return bias * bias
 
 
 @compile_subroutine
-def compute_pair_cost(model: Model, fits: Fits, row: int, target: int, feature: int) -> float:
+def _compute_pair_cost(model: Model, fits: Fits, row: int, target: int, feature: int) -> float:
     """Return the squared partial correlation over its threshold, capped at 1, the cost of an edge."""
     covariance, variance = fits.covariances[row, feature], fits.variances[row, feature]
     variance = variance if variance > model.floors[feature] else model.floors[feature]
@@ -157,10 +186,12 @@ def compute_pair_cost(model: Model, fits: Fits, row: int, target: int, feature: 
 def _sum_pair_costs(
     model: Model, fits: Fits, row: int, target: int, is_candidate: NDArray[np.bool_]
 ) -> float:
-    """Both loops are vectorized, which a running sum with a fixed order of additions would prevent."""
-    costs, count = fits.update, len(is_candidate)
+    """The loops are vectorized, which a running sum with a fixed order of additions would prevent."""
+    pair_costs, costs, count = fits.pair_costs[row], fits.update, len(is_candidate)
     for feature in range(count):
-        costs[feature] = compute_pair_cost(model, fits, row, target, feature) * is_candidate[feature]
+        pair_costs[feature] = _compute_pair_cost(model, fits, row, target, feature)
+    for feature in range(count):
+        costs[feature] = pair_costs[feature] * is_candidate[feature]
     while count > 1:
         upper_half = costs[count - count // 2 : count]
         for index in range(len(upper_half)):
@@ -239,6 +270,7 @@ def copy_fit(fits: Fits, source: int, row: int, has_roles: bool) -> None:
     _copy_values(fits.variances[source], fits.variances[row])
     if has_roles:
         _copy_values(fits.roles[source], fits.roles[row])
+        _copy_values(fits.pair_costs[source], fits.pair_costs[row])
 
 
 @compile_subroutine
