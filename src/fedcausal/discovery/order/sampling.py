@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.discovery.order.search import create_model, fit_order, move_variable
-from fedcausal.discovery.order.stepwise import PARENT, Fits, Model, copy_fit, create_fits
+from fedcausal.discovery.order.stepwise import PARENT, Fits, Model, copy_fit, create_fits, pad_model
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.numerics.compilation import borrow_arrays, compile_kernel, compile_subroutine
 from fedcausal.numerics.matrices import invert_covariance
@@ -48,7 +48,7 @@ def create_pairwise_model(correlations: Correlations) -> Model:
     inflations = invert_covariance(model.matrix).diagonal() * correlations.matrix.diagonal()
     gains = np.sqrt(inflations.clip(1, _MAX_VARIANCE_INFLATION))
     penalties = _MIN_EFFECT**2 + _THRESHOLD_Z**2 * variances * np.outer(gains, gains)
-    return model._replace(penalties=penalties, bias_share=_BIAS_SHARE, is_pairwise=True)
+    return pad_model(model._replace(penalties=penalties, bias_share=_BIAS_SHARE, is_pairwise=True))
 
 
 def sample_orders(

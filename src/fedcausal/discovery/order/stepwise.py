@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.numerics.arithmetic import compute_logarithm
 from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
-from fedcausal.numerics.row_operations import subtract_rows
+from fedcausal.numerics.row_operations import ROW_ALIGNMENT, subtract_rows
+from fedcausal.numerics.simd import allocate_aligned
 
 # Bounds the time on cliques. Tests add any further parents.
 _MAX_PARENT_COUNT = 160
@@ -61,11 +62,27 @@ class Fits(NamedTuple):
     is_candidate: NDArray[np.bool_]
 
 
+def pad_model(model: Model) -> Model:
+    """Add columns of zeros, so that each row starts at a cache line and has whole vectors."""
+    length = -(-len(model.matrix) // ROW_ALIGNMENT) * ROW_ALIGNMENT
+    return model._replace(
+        matrix=_pad_rows(model.matrix, length),
+        penalties=_pad_rows(model.penalties, length),
+        floors=_pad_rows(model.floors, length),
+    )
+
+
+def _pad_rows(values: Floats, length: int) -> Floats:
+    padded = allocate_aligned((*values.shape[:-1], length), np.float64)
+    padded[..., : values.shape[-1]] = values
+    return padded
+
+
 def create_fits(model: Model) -> Fits:
     """Return regressions without parents."""
-    size = len(model.matrix)
+    size, length = model.matrix.shape
     row_count, width = size + np.diff(model.starts).max() + 1, min(size, _MAX_PARENT_COUNT)
-    flag_words = np.zeros(-(-size // 8), np.uint64)
+    flag_words = np.zeros(-(-length // 8), np.uint64)
     return Fits(
         counts=np.zeros(row_count, np.int64),
         costs=np.zeros(row_count),
@@ -73,15 +90,15 @@ def create_fits(model: Model) -> Fits:
         slopes=np.empty((row_count, width)),
         # With the row as the second axis, the memory of the unused parents is contiguous and stays unmapped.
         precisions=np.empty((width, row_count, width)),
-        covariances=np.resize(model.matrix, (row_count, size)),
-        variances=np.tile(model.matrix.diagonal(), (row_count, 1)),
-        roles=np.zeros((row_count, size), np.int8),
-        pair_costs=np.zeros((row_count, size)),
+        covariances=_pad_rows(np.resize(model.matrix, (row_count, length)), length),
+        variances=_pad_rows(np.broadcast_to(model.matrix.diagonal(), (row_count, size)), length),
+        roles=np.zeros((row_count, length), np.int8),
+        pair_costs=allocate_aligned((row_count, length), np.float64),
         weights=np.empty(width),
-        update=np.empty(size),
-        flags=flag_words.view(np.bool_)[:size],
+        update=allocate_aligned((length,), np.float64),
+        flags=flag_words.view(np.bool_)[:length],
         flag_words=flag_words,
-        is_candidate=np.zeros(size, np.bool_),
+        is_candidate=np.zeros(length, np.bool_),
     )
 
 
@@ -187,10 +204,10 @@ def _sum_pair_costs(
     model: Model, fits: Fits, row: int, target: int, is_candidate: NDArray[np.bool_]
 ) -> float:
     """The loops are vectorized, which a running sum with a fixed order of additions would prevent."""
-    pair_costs, costs, count = fits.pair_costs[row], fits.update, len(is_candidate)
-    for feature in range(count):
+    pair_costs, costs, count = fits.pair_costs[row], fits.update, len(model.matrix)
+    for feature in range(len(costs)):
         pair_costs[feature] = _compute_pair_cost(model, fits, row, target, feature)
-    for feature in range(count):
+    for feature in range(len(costs)):
         costs[feature] = pair_costs[feature] * is_candidate[feature]
     while count > 1:
         upper_half = costs[count - count // 2 : count]
