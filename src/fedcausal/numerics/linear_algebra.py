@@ -6,8 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedcausal.numerics.compilation import borrow_arrays, compile_kernel
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
 from fedcausal.numerics.matrices import Matrix, multiply_matrices
+from fedcausal.numerics.row_operations import ROW_ALIGNMENT, align_length, allocate_rows, subtract_row
 
 # A product with more multiplications than this uses the blocked kernel.
 _MAX_SMALL_PRODUCT_SIZE = 1 << 18
@@ -101,29 +102,40 @@ def _multiply_stacks(left: Matrix, right: Matrix) -> Matrix:
 @compile_kernel
 def solve_stacks(matrices: Matrix, targets: Matrix) -> None:
     """Overwrite `targets` with the solutions."""
-    matrices, targets = borrow_arrays((matrices, targets))
     size, width = targets.shape[1:]
+    # Each row has a matrix's row and then its targets, both padded, so that it is updated in whole vectors.
+    offset = align_length(size)
+    rows = allocate_rows(size, offset + align_length(width))
     for index in range(len(matrices)):
-        matrix, target = matrices[index], targets[index]
-        for step in range(size):
-            pivot = step
-            for row in range(step + 1, size):
-                if math.fabs(matrix[row, step]) > math.fabs(matrix[pivot, step]):
-                    pivot = row
-            for column in range(size if pivot != step else 0):
-                matrix[step, column], matrix[pivot, column] = matrix[pivot, column], matrix[step, column]
-            for column in range(width if pivot != step else 0):
-                target[step, column], target[pivot, column] = target[pivot, column], target[step, column]
-            for row in range(step + 1, size):
-                factor = matrix[row, step] / matrix[step, step]
-                for column in range(step + 1, size):
-                    matrix[row, column] -= factor * matrix[step, column]
-                for column in range(width):
-                    target[row, column] -= factor * target[step, column]
-        for step in range(size - 1, -1, -1):
+        for row in range(size):
+            for column in range(rows.shape[1]):
+                rows[row, column] = 0.0
+            for column in range(size):
+                rows[row, column] = matrices[index, row, column]
             for column in range(width):
-                target[step, column] /= matrix[step, step]
-            for row in range(step):
-                factor = matrix[row, step]
-                for column in range(width):
-                    target[row, column] -= factor * target[step, column]
+                rows[row, offset + column] = targets[index, row, column]
+        _eliminate_rows(rows, offset)
+        for row in range(size):
+            for column in range(width):
+                targets[index, row, column] = rows[row, offset + column]
+
+
+@compile_subroutine
+def _eliminate_rows(rows: Matrix, offset: int) -> None:
+    """Leave the solutions in the columns from `offset`. Entries under the diagonal become meaningless."""
+    size, length = rows.shape
+    for step in range(size):
+        pivot = step
+        for row in range(step + 1, size):
+            if math.fabs(rows[row, step]) > math.fabs(rows[pivot, step]):
+                pivot = row
+        for column in range(length if pivot != step else 0):
+            rows[step, column], rows[pivot, column] = rows[pivot, column], rows[step, column]
+        for row in range(step + 1, size):
+            subtract_row(rows, row, step, (step + 1) & -ROW_ALIGNMENT, rows[row, step] / rows[step, step])
+    for step in range(size - 1, -1, -1):
+        solutions, divisor = rows[step, offset:], rows[step, step]
+        for column in range(len(solutions)):
+            solutions[column] /= divisor
+        for row in range(step):
+            subtract_row(rows, row, step, offset, rows[row, step])

@@ -75,3 +75,30 @@ def subtract_rows(
 
     argument_types = doubles, types.float64[:, ::1], types.int64, types.int64[::1], doubles, types.int64
     return types.void(*argument_types), generate_code
+
+
+@intrinsic
+def subtract_row(typing_context: Any, matrix: Any, row: Any, source: Any, start: Any, weight: Any) -> Any:
+    """Do `matrix[row, start:] -= weight * matrix[source, start:]`, on a multiple of ROW_ALIGNMENT values."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        array = context.make_array(signature.args[0])(context, builder, arguments[0])
+        length, vector_type = (
+            builder.extract_value(array.shape, 1),
+            ir.VectorType(ir.DoubleType(), ROW_ALIGNMENT),
+        )
+        starts = [builder.gep(array.data, [builder.mul(index, length)]) for index in arguments[1:3]]
+        weights = broadcast_value(builder, arguments[4], ROW_ALIGNMENT)
+        with cgutils.for_range_slice(builder, arguments[3], length, length.type(ROW_ALIGNMENT)) as (
+            offset,
+            _,
+        ):
+            target, other = (
+                builder.bitcast(builder.gep(item, [offset]), vector_type.as_pointer()) for item in starts
+            )
+            products = builder.fmul(weights, builder.load(other, align=8))
+            builder.store(builder.fsub(builder.load(target, align=8), products), target, align=8)
+
+    return types.void(
+        types.float64[:, ::1], types.int64, types.int64, types.int64, types.float64
+    ), generate_code
