@@ -172,7 +172,7 @@ def _find_best_candidate(
         flags[index] = is_candidate[index] & (square > limit) & (square * _ROUNDING_FACTOR > limit + bias)
     for word_index, word in enumerate(fits.flag_words):
         while word:
-            index = 8 * word_index + np.int64(trailing_zeros(word)) // 8
+            index = 8 * word_index + int(np.int64(trailing_zeros(word))) // 8
             word &= word - np.uint64(1)
             gain = covariances[index] * covariances[index] / variances[index]
             is_valid = (variances[index] > model.floors[index]) & (residual - gain > model.floors[target])
