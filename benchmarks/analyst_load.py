@@ -6,13 +6,18 @@ Keys follow a Zipf distribution over all pairs of the official graph, edges firs
 Every response is checked against the graph or the list of tests, and against the others to its request.
 One more client deletes a schedule that does not exist five times a second: a write without an effect.
 `benchmarks.analyst_cluster` runs this against replicas on this machine, with faults.
+
+For analysts on several machines, give each the same --start-time and its own --records. Then print the total:
+python -m benchmarks.analyst_load --merge RECORDS...
 """
 
 import argparse
 import gc
 import itertools
 import multiprocessing
+import pickle
 import random
+import secrets
 import sys
 import threading
 import time
@@ -33,6 +38,7 @@ from fedcausal.transport.connection import read_credential
 DEFAULT_MIX = "edges=5,status=10,explain=30,test=25,effect=15,adjust=10,separation=5"
 TEST_PAGE_COUNT, TEST_PAGE_SIZE = 10, 5000
 WRITE_INTERVAL = 0.2
+SETUP_TIMEOUT = 600
 
 
 def compute_checksum(value):
@@ -116,22 +122,28 @@ class Workload:
 
 @dataclass
 class Records:
-    # Each has a kind, a rank, the checksum of the response, and the start and end by the monotonic clock.
+    # Each has a kind, a rank, the checksum of the response, and the start and end as Unix times.
     requests: list = field(default_factory=list)
     errors: Counter = field(default_factory=Counter)
+    search_states: Counter = field(default_factory=Counter)
+
+    def add_records(self, other):
+        self.requests += other.requests
+        self.errors += other.errors
+        self.search_states += other.search_states
 
 
 def run_analyst(credential, workload, seed, stop_time, records):
     generator = random.Random(seed)
     with Client(credential) as client:
-        while (start_time := time.monotonic()) < stop_time:
+        while (start_time := time.time()) < stop_time:
             kind, rank = workload.draw_request(generator)
             try:
                 response = getattr(workload, f"read_{kind}")(client, rank)
             except (FedcausalError, AssertionError) as error:
                 records.errors[f"{kind}: {type(error).__name__}: {str(error)[-100:]}"] += 1
             else:
-                end_time = time.monotonic()
+                end_time = time.time()
                 records.requests.append((kind, rank, compute_checksum(response), start_time, end_time))
 
 
@@ -148,9 +160,9 @@ def run_analysts(credential, workload, seeds, stop_time, results):
 
 def run_writer(credential, stop_time, records):
     with Client(credential) as client:
-        while (start_time := time.monotonic()) < stop_time:
+        while (start_time := time.time()) < stop_time:
             client.delete_schedule("analyst-load")
-            records.requests.append(("write", 0, 0, start_time, time.monotonic()))
+            records.requests.append(("write", 0, 0, start_time, time.time()))
             time.sleep(WRITE_INTERVAL)
 
 
@@ -160,11 +172,11 @@ def run_searches(credential, stop_time, states):
         for index in itertools.count():
             thresholds = Thresholds(alpha=(0.05, 0.001)[index % 2], min_effect=(0.01, 0.05, 0.002)[index % 3])
             status = client.submit_search(SearchSettings(kind="stored_only", thresholds=thresholds))
-            while not status.finished_at and time.monotonic() < stop_time:
+            while not status.finished_at and time.time() < stop_time:
                 time.sleep(0.2)
                 status = client.get_search(status.search_id)
             states[status.state] += 1
-            if time.monotonic() >= stop_time:
+            if time.time() >= stop_time:
                 return client.cancel_search(status.search_id)
 
 
@@ -172,10 +184,11 @@ def measure_load(credential, workload, options, start_faults=None):
     """Print the figures, and return whether all responses were right. `start_faults` follows the warm-up."""
     # A collection would scan the whole graph in every process.
     gc.freeze()
-    start_time = time.monotonic() + options.warm_up
+    start_time = options.start_time or time.time() + options.warm_up
+    time.sleep(max(0.0, start_time - options.warm_up - time.time()))
     stop_time, context = start_time + options.duration, multiprocessing.get_context("fork")
-    results, total, search_states = context.Queue(), Records(), Counter()
-    seeds = [f"{options.seed}:{start_time}:{index}" for index in range(options.analysts)]
+    results, total = context.Queue(), Records()
+    seeds = [secrets.randbits(64) for _ in range(options.analysts)]
     processes = [
         context.Process(
             target=run_analysts,
@@ -185,21 +198,31 @@ def measure_load(credential, workload, options, start_faults=None):
     ]
     threads = [threading.Thread(target=run_writer, args=(credential, stop_time, total))]
     if options.searches:
-        threads.append(threading.Thread(target=run_searches, args=(credential, stop_time, search_states)))
+        threads.append(
+            threading.Thread(target=run_searches, args=(credential, stop_time, total.search_states))
+        )
     if start_faults:
         threads.append(threading.Timer(options.warm_up, start_faults))
     for runner in (*processes, *threads):
         runner.start()
     for _ in processes:
-        records = results.get()
-        total.requests += records.requests
-        total.errors += records.errors
+        total.add_records(results.get())
     for runner in (*processes, *threads):
         runner.join()
-    return print_figures(total, start_time, stop_time, search_states)
+    if options.records:
+        options.records.write_bytes(pickle.dumps((vars(total), start_time, stop_time)))
+    return print_figures(total, start_time, stop_time)
 
 
-def print_figures(records, start_time, stop_time, search_states):
+def merge_records(paths):
+    total = Records()
+    for path in paths:
+        fields, start_time, stop_time = pickle.loads(path.read_bytes())
+        total.add_records(Records(**fields))
+    return print_figures(total, start_time, stop_time)
+
+
+def print_figures(records, start_time, stop_time):
     seconds, checksums, first_count, warm_up_maximum = defaultdict(list), defaultdict(set), 0, 0.0
     for kind, rank, checksum, started_at, ended_at in sorted(records.requests, key=lambda item: item[3]):
         if started_at < start_time:
@@ -217,7 +240,7 @@ def print_figures(records, start_time, stop_time, search_states):
     print(
         f"{len(reads) / (stop_time - start_time):.0f} reads/s, p50/p99/max {format_quantiles(reads)} ms,",
         f"{first_count / len(reads):.0%} new keys, {differing_count} differ, errors {dict(records.errors)},",
-        f"warm-up max {warm_up_maximum:.1f} s, searches {dict(search_states)}\n ",
+        f"warm-up max {warm_up_maximum:.1f} s, searches {dict(records.search_states)}\n ",
         " ".join(f"{kind} {format_quantiles(values)}" for kind, values in sorted(seconds.items())),
         flush=True,
     )
@@ -228,6 +251,8 @@ def add_load_options(parser):
     parser.add_argument("--analysts", type=int, default=200)
     parser.add_argument("--duration", type=float, default=30)
     parser.add_argument("--warm-up", type=float, default=5, help="seconds of load before the timed ones")
+    parser.add_argument("--start-time", type=float, help="of the timed seconds, as a Unix time")
+    parser.add_argument("--records", type=Path, help="write every request's times and checksum here")
     parser.add_argument("--processes", type=int, default=count_usable_cores())
     parser.add_argument("--mix", default=DEFAULT_MIX, help="weights; `graph` reads the whole graph")
     parser.add_argument("--exponent", type=float, default=1.1)
@@ -237,12 +262,21 @@ def add_load_options(parser):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("credential", type=Path)
+    parser.add_argument("credential", type=Path, nargs="?")
+    parser.add_argument("--merge", type=Path, nargs="+", metavar="RECORDS")
+    parser.add_argument("--workload", type=Path, help="keeps the graph and the tests for later runs")
     add_load_options(parser)
     options = parser.parse_args()
+    if options.merge:
+        sys.exit(0 if merge_records(options.merge) else 1)
     credential = read_credential(options.credential)
-    with Client(credential) as client:
-        workload = Workload(client, options)
+    if options.workload and options.workload.exists():
+        workload = pickle.loads(options.workload.read_bytes())
+    else:
+        with Client(credential, SETUP_TIMEOUT) as client:
+            workload = Workload(client, options)
+        if options.workload:
+            options.workload.write_bytes(pickle.dumps(workload))
     sys.exit(0 if measure_load(credential, workload, options) else 1)
 
 

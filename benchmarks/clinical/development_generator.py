@@ -107,7 +107,12 @@ class Registry:
         return build_truth(nodes, sample, self.row_count)
 
     def write_site(self, study_directory: Path, site_name: str) -> None:
-        """Write the site's export, and a mapping file that declares the zeros of counts as valid."""
+        self.write_mapping(study_directory, site_name)
+        table, path = self.tables[site_name], study_directory / "sites" / f"{site_name}.parquet"
+        write_parquet(path, table, self.dictionary, range(table.block_count))
+
+    def write_mapping(self, study_directory: Path, site_name: str) -> None:
+        """Write a mapping file that declares the zeros of counts as valid."""
         table, sites_directory = self.tables[site_name], study_directory / "sites"
         sites_directory.mkdir(parents=True, exist_ok=True)
         declarations = [
@@ -117,9 +122,6 @@ class Registry:
             and (equation.family == "count" or equation.formula is compute_risk_score)
         ]
         (sites_directory / f"{site_name}.mapping.toml").write_text("\n".join(declarations))
-        write_parquet(
-            sites_directory / f"{site_name}.parquet", table, self.dictionary, range(table.block_count)
-        )
 
 
 def write_study(
