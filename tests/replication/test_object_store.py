@@ -84,7 +84,10 @@ async def test_outage_stops_only_reads_of_objects(tmp_path, object_server, monke
             await cluster.append(b"the others continue")
             assert await empty.read_segment(hot_digest) == b"hot"
             # The peers' outage is no evidence that the segments are lost.
-            assert not await empty._driver.settle_segment(min(segments)) and empty._driver.is_backfilling
+            assert (
+                not await empty._driver.settle_segment(min(segments))
+                and empty.get_status().missing_segment_count
+            )
             assert not empty.get_status().is_voter
             assert later_digest in list_segment_files(cluster, "a")
             assert "object store of a is unavailable" in cluster.replicas["c"].get_status().detail

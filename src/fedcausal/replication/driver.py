@@ -85,8 +85,6 @@ class Driver:
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
-        self.is_backfilling = False
-        """The replica is fetching the archive after its boot, and does not vote yet."""
         self.was_disk_damaged = False
         """The log was empty or corrupt at this boot, so the boot gate hashes every segment."""
         self.storage_error: str | None = None

@@ -17,6 +17,7 @@ PROTOCOL_VERSION = 1
 MAX_HANDSHAKE_BYTES = 4096
 MAX_FRAME_BYTES = 64 << 20
 MAX_PUSH_BYTES = 64 << 10
+MAX_BATCH_SIZE = 64
 MAX_PROBE_BYTES = 32 << 20
 PROBE_SECONDS = 1.0
 
@@ -103,6 +104,11 @@ class Keepalive(Struct, frozen=True, tag=True, array_like=True):
 class FetchRequest(Struct, frozen=True, tag=True, array_like=True):
     request_id: Counter
     digest: Digest
+    batch_digests: Annotated[tuple[Digest, ...], Meta(max_length=MAX_BATCH_SIZE)] = ()
+    """If set, the reply is a MessagePack array of the small segments among these that the recipient has.
+
+    Releases up to 0.9.0 ignore it, and send the segment of `digest`.
+    """
 
 
 class SegmentChunk(Struct, frozen=True, tag=True, array_like=True):

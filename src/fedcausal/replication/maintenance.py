@@ -11,11 +11,13 @@ from dataclasses import dataclass
 
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.driver import Driver
+from fedcausal.replication.frames import MAX_BATCH_SIZE
 from fedcausal.replication.offloading import Offloader
 from fedcausal.replication.records import Snapshot
 
 _GATE_RETRY_SECONDS = 0.5
-_GATE_POLL_SECONDS = 0.02
+# Their single fetches together leave half of the transfer's slots to new entries.
+_CONCURRENT_BATCH_COUNT = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -43,7 +45,7 @@ class Maintenance:
         self._schedule = schedule
         self._read_barrier = read_barrier
         self._snapshot_lock = asyncio.Lock()
-        self._snapshot_size = self._gate_count = 0
+        self._snapshot_size = 0
         self._garbage: set[str] = set()
         self.offloader = Offloader(driver, schedule, self._pin_counts.keys)
 
@@ -149,11 +151,7 @@ class Maintenance:
             if self._is_gate_waiting():
                 await self._complete_gate()
                 continue
-            if missing and not self._driver.core.is_voter:
-                # The boot gate runs in this task, so it must not wait here for the archive.
-                self._driver.is_backfilling = True
-                self._driver.schedule_flush()
-            if self._driver.is_backfilling:
+            if not self._driver.core.is_voter:
                 missing &= self._driver.state_machine.get_live_segments().hot
             if missing:
                 await self._driver.transfer.repair(missing)
@@ -161,6 +159,9 @@ class Maintenance:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay):
                     await self._driver.wait_until(self._is_gate_waiting)
+            # Without a quorum the gate is not reached, and a peer may hold the archive's only copy.
+            if self._driver.core.gate_slot is None and self.update_missing_segments():
+                await self._backfill_archive()
 
     def _is_gate_waiting(self) -> bool:
         core = self._driver.core
@@ -174,46 +175,42 @@ class Maintenance:
         digests = live.hot - driver.store.digests
         if driver.was_disk_damaged:
             digests = live.hot | (live.archive & driver.store.digests)
-        if not await driver.transfer.repair(digests, driver.settle_segment):
-            self.update_missing_segments()
+        has_hot_segments = await driver.transfer.repair(digests, driver.settle_segment)
+        self.update_missing_segments()
+        if not has_hot_segments:
             return await asyncio.sleep(_GATE_RETRY_SECONDS)
-        # `run_backfill` starts again, since this boot's state may have further segments.
-        self._gate_count += 1
-        driver.is_backfilling = bool(self._list_absent_segments())
-        driver.schedule_flush()
-        while driver.is_backfilling:
-            await asyncio.sleep(_GATE_POLL_SECONDS)
+        while not await self._backfill_archive():
+            self.update_missing_segments()
+            await asyncio.sleep(_GATE_RETRY_SECONDS)
         self.update_missing_segments()
         core.confirm_segments(slot)
         driver.schedule_flush()
 
-    def _list_absent_segments(self) -> frozenset[str]:
-        driver = self._driver
-        return self._list_live_segments() - driver.store.digests - driver.cold_segments.digests
+    async def _backfill_archive(self) -> bool:
+        """Return whether each live segment is now durable here, or lost on every member."""
 
-    async def run_backfill(self) -> None:
-        """Fetch the archive after a boot, until each segment is durable here or lost on every member."""
+        async def fetch_batches() -> bool:
+            is_complete = True
+            for start in starts:
+                await driver.transfer.fetch_batch(batch := absent[start : start + MAX_BATCH_SIZE])
+                if remaining := set(batch) - driver.store.digests:
+                    is_complete &= await driver.transfer.repair(remaining, self._backfill_segment)
+                stored = driver.store.digests.intersection(batch)
+                # Shows progress. The pass ends with an exact count.
+                driver.missing_segment_count = max(1, driver.missing_segment_count - len(stored))
+                await self.offloader.record_backfill(stored)
+            return is_complete
+
         driver = self._driver
-        while True:
-            await driver.wait_until(lambda: driver.is_backfilling)
-            gate_count = self._gate_count
-            is_complete = await driver.transfer.repair(self._list_absent_segments(), self._backfill_segment)
-            self.update_missing_segments()
-            if is_complete and gate_count == self._gate_count:
-                driver.is_backfilling = False
-            else:
-                await asyncio.sleep(_GATE_RETRY_SECONDS)
+        absent = list(self._list_live_segments() - driver.store.digests - driver.cold_segments.digests)
+        starts = iter(range(0, len(absent), MAX_BATCH_SIZE))
+        return all(await asyncio.gather(*(fetch_batches() for _ in range(_CONCURRENT_BATCH_COUNT))))
 
     async def _backfill_segment(self, digest: str) -> bool:
         driver = self._driver
-        if digest in driver.cold_segments.digests:
-            return True
-        is_settled = await driver.settle_segment(digest, spares_leader=True)
-        if digest in driver.store.digests:
-            # Shows progress. The pass ends with an exact count.
-            driver.missing_segment_count -= driver.missing_segment_count > 1
-            await self.offloader.record_backfill(digest)
-        return is_settled
+        return digest in driver.cold_segments.digests or await driver.settle_segment(
+            digest, spares_leader=True
+        )
 
     async def run_listing(self) -> None:
         """Notice deleted segment files long before the scrub would."""

@@ -5,7 +5,6 @@ import contextlib
 import math
 import os
 import random
-import shutil
 import time
 from collections.abc import Callable, Collection, Iterator
 from typing import TYPE_CHECKING
@@ -18,7 +17,6 @@ if TYPE_CHECKING:
 _CONCURRENT_UPLOAD_COUNT = 4
 # Bounds the time between two checks of which segments are cold.
 _MAX_BATCH_SIZE = 1024
-_MIN_FREE_SHARE = 0.25
 _SECONDS_PER_DAY = 86_400.0
 
 
@@ -30,7 +28,6 @@ class Offloader:
     ) -> None:
         self._driver, self._schedule, self._list_pinned = driver, schedule, list_pinned
         self._store, self._cold = driver.store, driver.cold_segments
-        self._has_backlog = False
 
     async def run_offloading(self) -> None:
         listing_time = -math.inf
@@ -48,10 +45,8 @@ class Offloader:
                 digests = await self._list_idle_segments(self._cold.objects.settings.local_days)
                 # However large the archive, listing it takes at most 1% of the time.
                 delay = max(delay, 100 * (time.monotonic() - start_time))
-                self._has_backlog = bool(digests)
                 for start in range(0, len(digests), _MAX_BATCH_SIZE):
                     await self._offload_batch(digests[start : start + _MAX_BATCH_SIZE])
-                self._has_backlog = False
             except OSError as error:
                 self._cold.record_error(error)
                 delay = self._schedule.check_seconds
@@ -96,15 +91,10 @@ class Offloader:
         """Keep the local file for another `local_days`."""
         await self._set_file_time(digest, time.time())
 
-    async def record_backfill(self, digest: str) -> None:
-        """Let a segment that nobody asked for leave at once, and wait if such segments fill the disk."""
-        await self._set_file_time(digest, 0.0)
-        # The boot gate may be waiting for the backfill, and must not depend on the store.
-        while (self._has_backlog or self._cold.error) and self._driver.core.is_voter:
-            usage = await asyncio.to_thread(shutil.disk_usage, self._store.get_path(digest).parent)
-            if usage.free > _MIN_FREE_SHARE * usage.total:
-                return
-            await asyncio.sleep(self._schedule.check_seconds)
+    async def record_backfill(self, digests: Collection[str]) -> None:
+        """Let segments that nobody asked for leave at once."""
+        for digest in digests:
+            await self._set_file_time(digest, 0.0)
 
     async def _set_file_time(self, digest: str, file_time: float) -> None:
         if self._cold.objects:

@@ -64,7 +64,6 @@ class Replica:
             maintenance.run_compaction,
             maintenance.run_collection,
             maintenance.run_repair,
-            maintenance.run_backfill,
             maintenance.run_listing,
             maintenance.run_scrub,
             maintenance.offloader.run_offloading,

@@ -1,15 +1,17 @@
 """Immutable files named by their SHA-256."""
 
 import asyncio
+import contextlib
 import errno
 import hashlib
 import logging
 import os
 import re
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
@@ -60,6 +62,35 @@ def write_segment_file(path: Path, content: bytes) -> None:
     write_atomically(path, content)
 
 
+def _read_small_files(directory: Path, names: Iterable[str], max_bytes: int) -> list[bytes]:
+    contents = []
+    for name in names:
+        with contextlib.suppress(OSError), open(f"{directory}/{name}", "rb", buffering=0) as file:
+            if os.fstat(file.fileno()).st_size <= max_bytes:
+                contents.append(file.readall())
+    return contents
+
+
+def _write_segment_files(directory: Path, contents: Mapping[str, bytes]) -> None:
+    """Like `write_segment_file` for each, with one sync of the directory."""
+    paths = {digest: f"{directory}/.{digest}.tmp" for digest in contents}
+    try:
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context(open(path, "wb")) for path in paths.values()]
+            for file, content in zip(files, contents.values(), strict=True):
+                file.write(content)
+                file.flush()
+            for file in files:
+                os.fsync(file.fileno())
+        for digest, path in paths.items():
+            os.replace(path, f"{directory}/{digest}")
+    except OSError:
+        for path in paths.values():
+            Path(path).unlink(missing_ok=True)
+        raise
+    sync_directory(directory)
+
+
 class SegmentStore:
     """`digests` indexes the durable segments. A read that finds one damaged moves it to `damaged_digests`."""
 
@@ -105,6 +136,13 @@ class SegmentStore:
             return self.pending_writes[digest][0]
         return await self._inspect(digest, _read_file)
 
+    async def read_batch(self, digests: Iterable[str], max_bytes: int) -> list[bytes]:
+        """Return the content of those that are stored and have at most `max_bytes`. It is not verified."""
+        names, loop = self.digests.intersection(digests), asyncio.get_running_loop()
+        return await loop.run_in_executor(
+            self._read_executor, _read_small_files, self._directory, names, max_bytes
+        )
+
     async def verify(self, digest: str) -> bool:
         """Return whether the segment is durable and intact, after any pending write of it."""
         await self.wait_for_writes([digest])
@@ -145,6 +183,16 @@ class SegmentStore:
     async def write(self, digest: str, content: bytes) -> None:
         await asyncio.shield(self.start_write(digest, content))
 
+    async def write_batch(self, contents: Mapping[str, bytes]) -> None:
+        """Store the segments that are absent and not being changed, by their digests. Raises `OSError`."""
+        skipped = self.digests, self.pending_writes, self._modifications
+        contents = {key: item for key, item in contents.items() if not any(key in keys for keys in skipped)}
+        if contents:
+            write = partial(_write_segment_files, self._directory, contents)
+            await asyncio.shield(self._start_modification(contents, write))
+            self.digests.update(contents)
+            self.damaged_digests.difference_update(contents)
+
     async def check_free_space(self, byte_count: int) -> None:
         """Write and delete a segment of that size. Raises `OSError`."""
         content = await asyncio.to_thread(os.urandom, max(byte_count, 16))
@@ -168,7 +216,8 @@ class SegmentStore:
         if await self._inspect(digest, verify_file) and digest in self.digests:
             return
         await self._wait_for_modification(digest)
-        await asyncio.shield(self._start_modification(digest, write_segment_file, content))
+        write = partial(write_segment_file, self.get_path(digest), content)
+        await asyncio.shield(self._start_modification([digest], write))
         self.digests.add(digest)
         self.damaged_digests.discard(digest)
 
@@ -177,17 +226,23 @@ class SegmentStore:
         idle_digests = [digest for digest in digests if digest not in self._modifications]
         self.digests.difference_update(idle_digests)
         self.damaged_digests.difference_update(idle_digests)
-        return [self._start_modification(digest, Path.unlink, True) for digest in idle_digests]
+        return [
+            self._start_modification([digest], partial(self.get_path(digest).unlink, True))
+            for digest in idle_digests
+        ]
 
     async def _wait_for_modification(self, digest: str) -> None:
         while digest in self._modifications:
             await asyncio.wait([self._modifications[digest]])
 
     def _start_modification(
-        self, digest: str, function: Callable[..., None], argument: Any
+        self, digests: Collection[str], modify: Callable[[], None]
     ) -> asyncio.Future[None]:
-        loop = asyncio.get_running_loop()
-        future = loop.run_in_executor(self._write_executor, function, self.get_path(digest), argument)
-        self._modifications[digest] = future
-        future.add_done_callback(lambda _: self._modifications.pop(digest))
+        def finish_modification(future: asyncio.Future[None]) -> None:
+            for digest in digests:
+                del self._modifications[digest]
+
+        future = asyncio.get_running_loop().run_in_executor(self._write_executor, modify)
+        self._modifications.update(dict.fromkeys(digests, future))
+        future.add_done_callback(finish_modification)
         return future

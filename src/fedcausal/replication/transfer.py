@@ -7,8 +7,10 @@ import logging
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+
+import msgspec
 
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.replication.cold_segments import ColdSegments
@@ -140,7 +142,7 @@ class SegmentTransfer:
             # A slow object store must not hold up the segments of new entries.
             is_local = request.digest in self._store.digests or request.digest in self._store.pending_writes
             async with self._upload_semaphores[peer_id, is_local]:
-                content = await self._read_any_copy(request.digest)
+                content = await self._read_reply(request)
                 if content is None:
                     await self._transport.send_bulk(peer_id, SegmentChunk(request.request_id, None, b""))
                     return
@@ -151,11 +153,13 @@ class SegmentTransfer:
                     await self._transport.send_bulk(peer_id, chunk)
                     await asyncio.sleep(0)
 
-    async def _read_any_copy(self, digest: str) -> bytes | None:
+    async def _read_reply(self, request: FetchRequest) -> bytes | None:
         """An outage gives empty content. Its hash differs, so the peer sees neither a copy nor a loss."""
-        content = await self._store.read(digest)
+        if request.batch_digests:
+            return msgspec.msgpack.encode(await self._store.read_batch(request.batch_digests, MAX_PUSH_BYTES))
+        content = await self._store.read(request.digest)
         try:
-            return await self._cold_segments.read(digest) if content is None else content
+            return await self._cold_segments.read(request.digest) if content is None else content
         except OSError:
             return b""
 
@@ -186,10 +190,12 @@ class SegmentTransfer:
             if request.result.done() and not request.result.cancelled():
                 request.result.exception()
 
-    async def _download_segment(self, peer_id: str, digest: str) -> bytes | None:
+    async def _download_segment(
+        self, peer_id: str, digest: str, batch_digests: tuple[str, ...] = ()
+    ) -> bytes | None:
         """Return None if the peer has no intact copy. Raises `OSError` if it is disconnected or silent."""
         with self._open_request(peer_id) as (request_id, result):
-            self._transport.send(peer_id, FetchRequest(request_id, digest))
+            self._transport.send(peer_id, FetchRequest(request_id, digest, batch_digests))
             self._requests[request_id].download_time = time.monotonic()
             idle_seconds, byte_counts = 0, self._transport.received_byte_counts
             while not result.done():
@@ -208,6 +214,15 @@ class SegmentTransfer:
         task = self._start_fetch(digest, lambda: self._fetch_once(digest, spares_leader))
         await asyncio.wait([task])
         return frozenset() if task.cancelled() else task.result()
+
+    async def fetch_batch(self, digests: Sequence[str]) -> None:
+        """Ask one peer for the small segments among `digests`, sparing the leader. Failures are ignored."""
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            for peer_id in self._list_sources()[:2][-1:]:
+                reply = await self._download_segment(peer_id, digests[0], tuple(digests))
+                contents = msgspec.msgpack.decode(reply or b"", type=list[bytes])
+                received = {compute_digest(content): content for content in contents}
+                await self._store.write_batch({key: received[key] for key in received.keys() & digests})
 
     def _start_fetch(
         self, digest: str, run: Callable[[], Coroutine[None, None, _Outcome]]
