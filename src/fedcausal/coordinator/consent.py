@@ -1,6 +1,6 @@
 """Marks a read with the sites whose stewards withhold their evidence, so that the worker conceals them."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -14,23 +14,30 @@ from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.settings import SearchSettings
 
 
-async def allows_evidence(store: Store, site_name: str) -> bool:
-    """Follow the site's latest offer in this replica's state, so that reads work without a quorum.
+async def list_withheld_sites(store: Store, site_names: Iterable[str]) -> tuple[str, ...]:
+    """Follow each site's latest offer in this replica's state, so that reads work without a quorum.
 
     An unavailable offer fails the read, because either guess would serve something that others do not.
     After a restore, the steward may have withheld the evidence since the backup.
     """
-    site = store.state.sites[site_name]
-    if site.offer is None or (site.is_offer_unconfirmed and not site.is_consent_confirmed_by_admin):
-        return False
-    return (await store.read_offer(site.offer.digest)).allows_evidence_bundles
+    withheld, sites = [], store.state.sites
+    for name in site_names:
+        site = sites[name]
+        if site.offer is None or (site.is_offer_unconfirmed and not site.is_consent_confirmed_by_admin):
+            withheld.append(name)
+            continue
+        # Every read passes here for every site, so a loaded offer costs no coroutine.
+        if (offer := store.find_loaded_offer(site.offer.digest)) is None:
+            offer = await store.read_offer(site.offer.digest)
+            sites = store.state.sites
+        if not offer.allows_evidence_bundles:
+            withheld.append(name)
+    return tuple(withheld)
 
 
 async def conceal_roster(store: Store, roster_version: str, view: RosterView) -> RosterView:
     names = store.state.get_roster(roster_version).list_evidence_sites()
-    return replace(
-        view, withheld_sites=tuple([name for name in names if not await allows_evidence(store, name)])
-    )
+    return replace(view, withheld_sites=await list_withheld_sites(store, names))
 
 
 async def conceal_graph(store: Store, graph: GraphReference) -> GraphReference:
@@ -61,7 +68,7 @@ async def check_thresholds(store: Store, site_names: Sequence[str], settings: Se
     """
     if is_standard(settings.thresholds):
         return
-    withheld = [name for name in site_names if not await allows_evidence(store, name)]
+    withheld = await list_withheld_sites(store, site_names)
     official = next(store.state.iterate_official_searches(), None)
     permitted = (
         official.status.settings.thresholds if official else find_first_official_thresholds(store.state)

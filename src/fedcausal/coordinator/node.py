@@ -190,6 +190,11 @@ class Node:
         url = self.get_leader_url()
         return url is not None and httpx.URL(url).host != httpx.URL(self.settings.address.url).host
 
+    def has_own_host(self) -> bool:
+        """Whether the replica has peers, and none of them shares its host, as those of a local run do."""
+        hosts = [httpx.URL(url).host for url in self.store.get_member_urls().values()]
+        return len(hosts) > 1 and hosts.count(httpx.URL(self.settings.address.url).host) == 1
+
     async def wait_for_takeover(self) -> None:
         """Return at once, unless this replica is elected and does not lead yet."""
 

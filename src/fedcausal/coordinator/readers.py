@@ -15,7 +15,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.forked_worker import ForkedWorker, start_forked_worker
 from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
 from fedcausal.protocol.errors import FedcausalError, InputError, OverloadedError
-from fedcausal.runtime.memory import read_memory_limit, read_private_bytes
+from fedcausal.runtime.memory import read_memory_limit, read_private_bytes, read_unshared_bytes
 
 logger = logging.getLogger(__name__)
 
@@ -28,8 +28,10 @@ _IDLE_TIMEOUT = 120.0
 # Seconds after which a stopped child's read is sent to another reader.
 _MAX_IDLE_CHECK_COUNT = 2
 _FORK_RETRY_DELAY = 5.0
-# Of the machine's memory. A child counts in full, since it may come to copy every page.
+# Of the machine's memory, for what the children do not share with their parent.
 _MAX_MEMORY_SHARE = 0.25
+# Of the parent's memory: what a child counts at least. It copies the pages of Python objects, not of arrays.
+_MIN_UNSHARED_SHARE = 0.1
 # As many as `TaskRunner` keeps, each with its roster.
 _MAX_LOADED_DIGEST_COUNT = 6
 
@@ -62,13 +64,18 @@ def _list_read_digests(task: messages.Task) -> tuple[str, ...]:
     return (graph.digest, graph.roster.digest) if graph else ()
 
 
+def _estimate_child_bytes(oldest_pid: int, newest_pid: int) -> int:
+    return max(read_unshared_bytes(oldest_pid), int(_MIN_UNSHARED_SHARE * read_private_bytes(newest_pid)))
+
+
 class ReaderPool:
     def __init__(self, max_child_count: int = 0) -> None:
-        self._parent_pool = WorkerPool(thread_count=1, niceness=0)
+        # It loads a graph on the cores of all readers.
+        self._parent_pool = WorkerPool(thread_count=1 + max(max_child_count, 0), niceness=0)
         # The system libraries of macOS are not safe after a fork.
         self._max_child_count = max_child_count if sys.platform == "linux" else 0
         self._memory_budget = int(_MAX_MEMORY_SHARE * read_memory_limit())
-        # By the size of the newest child.
+        # By the size of the largest child.
         self._affordable_child_count = 1
         self._parent = _Reader()
         self._children: list[_Reader] = []
@@ -190,8 +197,9 @@ class ReaderPool:
             child.worker = await start_forked_worker(run_fork_task)
             self._children.append(child)
             self._release_reader(child)
-            child_bytes = await asyncio.to_thread(read_private_bytes, child.worker.pid)
-            self._affordable_child_count = max(1, self._memory_budget // max(child_bytes, 1) - 1)
+            pids = [item.worker.pid for item in self._children if item.worker] or [child.worker.pid]
+            child_bytes = await asyncio.to_thread(_estimate_child_bytes, pids[0], pids[-1])
+            self._affordable_child_count = max(1, self._memory_budget // max(child_bytes, 1))
         except (OSError, FedcausalError) as error:
             logger.warning("cannot start a reader", extra={"error": str(error)})
             await asyncio.sleep(_FORK_RETRY_DELAY)

@@ -117,6 +117,7 @@ async def serve_replica(
                 repeat_duty(node.services.keep_spare_worker),
                 repeat_duty(_keep_gateway, node, directory, bind_host),
                 repeat_duty(node.services.follow_searches, node.has_remote_leader),
+                repeat_duty(node.services.preload_official_graph, node.has_own_host),
                 repeat_duty(follow_derivations, node.services, node.has_remote_leader),
             )
         ]

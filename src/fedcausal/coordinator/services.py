@@ -9,10 +9,10 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
-from fedcausal.coordinator.consent import conceal_tests
+from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.explanations import ExplanationReader
 from fedcausal.coordinator.readers import ReaderPool
-from fedcausal.coordinator.search_admission import SearchAdmission, estimate_search_bytes
+from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission, estimate_search_bytes
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
 from fedcausal.coordinator.sites.ledgers import Ledgers
 from fedcausal.coordinator.state.records import SearchRecord
@@ -25,7 +25,7 @@ from fedcausal.coordinator.workers.remote.pool import ComputePool
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
-from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings
@@ -40,11 +40,16 @@ _EXPORT_TASK_COUNT = 3
 _GRAPH_TASK_COUNT = 2
 _WARM_UP_INTERVAL = 0.5
 _FOLLOW_INTERVAL = 0.1
+_PRELOAD_INTERVAL = 2.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
 # The key and the bookkeeping of a cached result.
 _RESULT_OVERHEAD_BYTES = 256
+
+
+class _FoundTest(msgspec.Struct):
+    pass
 
 
 def _conceal_document(content: bytes, concealment: Concealment) -> bytes:
@@ -134,8 +139,46 @@ class Services:
             raise InputError(result)
         return result
 
-    async def find_tests(self, view: messages.RosterView, request: TestRequest) -> bytes:
-        return await self.run_read_task(messages.FindTests(view, request), len(request.keys))
+    async def find_tests(self, roster_version: str, request: TestRequest) -> bytes:
+        """A decided test never changes. So the first graph's tests stay cached while searches add others."""
+
+        async def find_in_segments(segment_count: int | None) -> bytes:
+            task = messages.FindTests(
+                replace(view, test_segments=view.test_segments[:segment_count]), request
+            )
+            return await self.run_read_task(task, len(request.keys))
+
+        view = await self.build_reader_view(roster_version)
+        counts = (
+            search.publication.test_segment_count
+            for search in self.store.state.searches.values()
+            if search.publication and search.status.roster_version == roster_version
+        )
+        first_count = min(counts, default=len(view.test_segments))
+        if first_count < len(view.test_segments) and len(request.keys) <= _MAX_INTERACTIVE_TEST_COUNT:
+            result = await find_in_segments(first_count)
+            if None not in msgspec.json.decode(result, type=list[_FoundTest | None]):
+                return result
+        return await find_in_segments(None)
+
+    async def preload_official_graph(self, should_preload: Callable[[], bool]) -> None:
+        """Load each new official graph in the readers' parent, so that its first reads do not wait."""
+        loaded_digest = ""
+        while True:
+            await asyncio.sleep(_PRELOAD_INTERVAL)
+            search = next(self.store.state.iterate_official_searches(), None)
+            if not (search and search.publication and search.publication.graph_digest != loaded_digest):
+                continue
+            if not should_preload() or next(self.store.state.iterate_active_searches(), None):
+                continue
+            graph = self.build_graph_reference(search, possibly_not_latest=False)
+            loaded_digest = graph.digest
+            # A read reports the same error.
+            with suppress(FedcausalError):
+                roster = await self.store.read_roster(graph.roster_version)
+                if estimate_search_bytes(roster, SearchSettings()) <= MEMORY_SHARE * read_memory_limit():
+                    task = messages.LoadGraph(await conceal_graph(self.store, graph))
+                    await self._interactive_readers.run_task(task, self.handle_read_call)
 
     async def run_export_task(self, task: messages.Task) -> bytes:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None

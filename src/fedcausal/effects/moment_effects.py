@@ -31,7 +31,9 @@ from fedcausal.effects.score_intervals import EffectCurve, compute_score_interva
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.features import scale_feature_map
+from fedcausal.runtime.forked_processes import ForkedMap
 
+_SCALE_BATCH_SIZE = 8
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
 _MAX_EXTRAPOLATED_SHARE = 0.4
@@ -93,6 +95,21 @@ class MomentEstimator:
             answers = self._consortium.read_answers(cohorts, MomentQuery())
             self._table = MomentTable(self._consortium.dictionary, [item.cohort for item in cohorts], answers)
         return self._table
+
+    def load_all_scales(self, process_count: int) -> None:
+        """Build them once, on several cores, for the processes that this one forks later."""
+
+        def build_scales(batch: Sequence[str]) -> dict[str, Scale]:
+            self.load_scales(batch)
+            return {name: self._scales[name] for name in batch if name in self._scales}
+
+        names = [name for name in self._consortium.dictionary.names if name not in self._scales]
+        batches = [
+            names[start : start + _SCALE_BATCH_SIZE] for start in range(0, len(names), _SCALE_BATCH_SIZE)
+        ]
+        with ForkedMap(build_scales, batches, process_count) as building:
+            for scales in building.collect_results():
+                self._scales |= scales
 
     def load_scales(self, names: Collection[str]) -> None:
         """One call for many variables is faster than the calls that `estimate_effects` would make."""

@@ -100,7 +100,10 @@ def build_scale(variable: Variable, cohorts: Sequence[CohortVariable | None], wi
 
 
 def select_cohorts(scale: ScaleT, cohorts: NDArray[np.intp]) -> ScaleT:
-    fields: list[Any] = [field[cohorts] if isinstance(field, np.ndarray) else field for field in scale]
+    """The result is contiguous: the bits of a product depend on the layout, which pickling can change."""
+    fields: list[Any] = [
+        np.ascontiguousarray(field[cohorts]) if isinstance(field, np.ndarray) else field for field in scale
+    ]
     return type(scale)(*fields)
 
 

@@ -27,6 +27,15 @@ def read_private_bytes(pid: int) -> int:
     return int(match[1]) << 10 if match else 0
 
 
+def read_unshared_bytes(pid: int) -> int:
+    """Return the memory that a forked process has copied or allocated, or 0 on a system without /proc."""
+    try:
+        match = re.search(r"Private_Dirty:\s+(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())
+    except OSError:
+        return 0
+    return int(match[1]) << 10 if match else 0
+
+
 def _list_limit_files() -> list[Path]:
     paths = [_CONTROL_GROUP_ROOT / "memory.max", _CONTROL_GROUP_ROOT / "memory/memory.limit_in_bytes"]
     with suppress(OSError):

@@ -194,8 +194,7 @@ async def list_tests(context: Context, request: api.TestPageRequest) -> bytes:
 
 @router.serve(api.FIND_TESTS, Consistency.QUORUM, _MAX_TEST_REQUEST_BYTES, Priority.INTERACTIVE)
 async def find_tests(context: Context, request: api.TestRequest) -> bytes:
-    services, roster_version = context.node.services, context.path["roster_version"]
-    return await services.find_tests(await services.build_reader_view(roster_version), request)
+    return await context.node.services.find_tests(context.path["roster_version"], request)
 
 
 @router.serve(api.DECIDE_TESTS, Consistency.LEADER, _MAX_TEST_REQUEST_BYTES)

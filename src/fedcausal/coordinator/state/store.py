@@ -100,6 +100,9 @@ class Store:
 
         return (await self._offers.get_value(digest, load_offer)).select_population(population_name)
 
+    def find_loaded_offer(self, digest: str) -> Offer | None:
+        return self._offers.find_value(digest)
+
     async def read_dictionary(self, digest: str) -> Dictionary:
         return await self._dictionaries.get_value(digest, lambda: self._read_document(digest, Dictionary))
 

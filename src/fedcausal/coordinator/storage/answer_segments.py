@@ -17,6 +17,18 @@ class _AnswerSegment(msgspec.Struct, array_like=True):
     answers: msgspec.Raw
 
 
+class AnswerOrigin(msgspec.Struct, frozen=True):
+    site: str
+    cohort_id: str
+
+
+class AnswerBody(msgspec.Struct, frozen=True):
+    """A `SignedAnswer` without its query, which takes longer to decode than the rest."""
+
+    key: AnswerOrigin
+    body: bytes
+
+
 def encode_answer_segment(answers: Mapping[str, SignedAnswer]) -> bytes:
     """`answers` is keyed by query id."""
     encoded = msgspec.Raw(msgspec.msgpack.encode(list(answers.values())))
@@ -30,6 +42,12 @@ def decode_query_ids(content: bytes | memoryview) -> list[str]:
 def decode_answer_segment(content: bytes | memoryview) -> dict[str, SignedAnswer]:
     segment = _decode_segment(content)
     answers = msgspec.msgpack.decode(segment.answers, type=list[SignedAnswer])
+    return dict(zip(segment.query_ids, answers, strict=True))
+
+
+def decode_answer_bodies(content: bytes | memoryview) -> dict[str, AnswerBody]:
+    segment = _decode_segment(content)
+    answers = msgspec.msgpack.decode(segment.answers, type=list[AnswerBody])
     return dict(zip(segment.query_ids, answers, strict=True))
 
 

@@ -19,6 +19,10 @@ class AsyncCache(Generic[_Key, _Value]):
         self._total_size = 0
         self._loads: dict[_Key, asyncio.Task[_Value]] = {}
 
+    def find_value(self, key: _Key) -> _Value | None:
+        """Return the value if it is loaded. That does not count as a use."""
+        return self._values.get(key)
+
     async def get_value(self, key: _Key, load: Callable[[], Coroutine[Any, Any, _Value]]) -> _Value:
         if key in self._values:
             self._values.move_to_end(key)

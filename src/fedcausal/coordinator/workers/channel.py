@@ -12,10 +12,10 @@ from typing import Any
 
 import msgspec
 
-from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
+from fedcausal.coordinator.storage.answer_segments import decode_answer_bodies
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.messages import HEADER, Call, InvalidAnswerError, Message, Reply, Task
-from fedcausal.protocol.answers import AnswerKey, SignedAnswer
+from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import Arrays, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.plans import RoundContent, decode_round_content
@@ -165,8 +165,8 @@ class ReplicaAnswerSource:
         self._cohorts = {
             (site.name, cohort.cohort_id): cohort for site in roster.sites for cohort in site.cohorts
         }
-        # (site, cohort id, query id) to the earliest answer.
-        self._answers: dict[tuple[str, str, str], SignedAnswer] = {}
+        # (site, cohort id, query id) to the body of the earliest answer.
+        self._answers: dict[tuple[str, str, str], bytes] = {}
         # By digest.
         self._contents: dict[str, RoundContent] = {}
 
@@ -184,8 +184,10 @@ class ReplicaAnswerSource:
             self._load_answers(
                 [messages.CohortQueries(*cohort, own_ids) for cohort, own_ids in missing.items()]
             )
-        answers = [self._decode_answer(self._answers[name]) for name in names]
-        if sum(len(self._answers[name].body) for name in names) > _MAX_KEPT_BYTE_COUNT:
+        answers = [
+            self._decode_answer(key, self._answers[name]) for key, name in zip(keys, names, strict=True)
+        ]
+        if sum(len(self._answers[name]) for name in names) > _MAX_KEPT_BYTE_COUNT:
             # The engine converts such answers once. A later call reads their segments again.
             for name in names:
                 self._answers.pop(name, None)
@@ -201,13 +203,12 @@ class ReplicaAnswerSource:
         for content in self._channel.read_segments(
             self._channel.call_replica(messages.LocateAnswers(cohorts))
         ):
-            for query_id, answer in decode_answer_segment(content).items():
-                self._answers.setdefault((answer.key.site, answer.key.cohort_id, query_id), answer)
+            for query_id, answer in decode_answer_bodies(content).items():
+                self._answers.setdefault((answer.key.site, answer.key.cohort_id, query_id), answer.body)
 
-    def _decode_answer(self, answer: SignedAnswer) -> Arrays:
-        key = answer.key
+    def _decode_answer(self, key: AnswerKey, body: bytes) -> Arrays:
         try:
-            arrays = decode_arrays(answer.body)
+            arrays = decode_arrays(body)
             check_answer(self._cohorts[key.site, key.cohort_id], self._dictionary, key.query, arrays)
         except InputError as error:
             raise InvalidAnswerError(str(error)[:1000], key.site, key.cohort_id) from error

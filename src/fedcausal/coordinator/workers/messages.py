@@ -168,6 +168,12 @@ class ConcealGraph(Message, frozen=True):
     graph: GraphReference
 
 
+class LoadGraph(Message, frozen=True):
+    """The worker loads what all reads of `graph` share."""
+
+    graph: GraphReference
+
+
 class ForkReader(Message, frozen=True):
     """The worker loads what reads of `graph` share, and forks. See `fork_reader`."""
 
@@ -219,6 +225,7 @@ Task = (
     | ListEdges
     | ListSeparations
     | ConcealGraph
+    | LoadGraph
     | ForkReader
     | PresentGraph
     | ExportGraph

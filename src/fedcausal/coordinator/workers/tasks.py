@@ -1,7 +1,8 @@
 """What a worker does for each kind of task."""
 
+import weakref
 from collections import OrderedDict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
@@ -77,6 +78,8 @@ class TaskRunner:
             lambda view: Concealment(self._read_roster(view), view.withheld_sites)
         )
         self._get_explainer = lru_cache(_CACHED_ROSTER_COUNT)(self._create_explainer)
+        # Returns that of the last `_load_shared_data`.
+        self._shared_explainer: Callable[[], PairExplainer | None] = lambda: None
 
     def run_task(self, task: messages.Task) -> bytes:
         """Return the result, which is JSON unless it is a report or a plan's round."""
@@ -138,6 +141,8 @@ class TaskRunner:
                 return msgspec.json.encode(SeparationPage(graph.search_id, count, concealed))
             case messages.ConcealGraph(graph):
                 return encode_graph(self._conceal_graph(graph))
+            case messages.LoadGraph(graph):
+                self._load_shared_data(graph)
             case messages.ForkReader(socket_path, shared_graph):
                 if shared_graph:
                     self._load_shared_data(shared_graph)
@@ -330,14 +335,19 @@ class TaskRunner:
         )
 
     def _load_shared_data(self, reference: messages.GraphReference) -> None:
-        """Explain two pairs, which loads the answers, the indices and the kernels that any read needs."""
+        """Load the answers and indices that any read needs. Explaining two pairs loads the kernels."""
         graph, explainer = self._read_graph(reference.digest), self._find_explainer(reference)
+        if explainer is self._shared_explainer():
+            return
+        with suppress(InputError, NotFoundError):
+            explainer.load_inputs(self._thread_count)
         self._index_separations(reference.digest)
         self._get_inspector(reference.roster)
         pairs = [(edge.source, edge.target) for edge in graph.edges[:1]]
         for x, y in (*pairs, *((item.x, item.y) for item in graph.separated[:1])):
             with suppress(InputError, NotFoundError):
                 explainer.explain_pair(x, y)
+        self._shared_explainer = weakref.ref(explainer)
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:
         return self._get_explainer(

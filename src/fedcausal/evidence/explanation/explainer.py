@@ -116,12 +116,13 @@ class PairExplainer:
 
         return EffectEstimator(self._roster, self._inspector.source, self._withheld_sites, self._fits)
 
-    def load_inputs(self) -> None:
+    def load_inputs(self, process_count: int) -> None:
         """Load what all explanations share, so that no forked process repeats it or calls the source."""
         _ = self._adjustment_finder
         if self._inspector and self._estimator and self._estimator.consortium.cohorts:
             _ = self._inspector.load_engine().summary, self._inspector.has_families
             self._estimator.load_answers()
+            self._estimator.moments.load_all_scales(process_count)
 
     def predict_outcome(self, edge: Edge) -> str:
         """Return the end whose regression will probably give the edge's effects."""
