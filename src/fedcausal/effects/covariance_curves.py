@@ -4,19 +4,21 @@ Both marginal distributions are fixed, so the function increases between two fin
 a log odds ratio is the cohort.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.scales import NumericScale
-from fedcausal.effects.score_intervals import find_roots
+from fedcausal.numerics.compilation import compile_kernel
 
 # The magnitudes that count as infinite: for a table, and per standard deviation of a numeric exposure.
 MAX_LOG_ODDS_RATIO, MAX_STANDARDIZED_SLOPE = 25.0, 15.0
 # The signs with which a covariance enters the cells of a 2 x 2 table.
 _CELL_SIGNS = np.array([[1.0, -1.0], [-1.0, 1.0]])
 _MIN_SHARE = 1e-18
+_INTERCEPT_TOLERANCE, _MAX_ITERATION_COUNT = 1e-7, 60
 
 
 class Prediction(NamedTuple):
@@ -55,28 +57,55 @@ def predict_logistic_covariances(
     points, weights, totals = scale.points, scale.weights, outcome_shares.sum(axis=1)
     log_odds = np.log(outcome_shares[:, 1] / outcome_shares[:, 0])
     scores = ((slopes * deviations)[..., None] * points).clip(-150, 150)
-    relative_odds = np.exp(scores)
-
-    def split_weights(intercepts: Array) -> tuple[Array, Array, Array]:
-        """Return each point's weight times its risk, times 1 - risk, and times both."""
-        odds = np.exp(intercepts)[..., None] * relative_odds
-        complements = 1 / (1 + odds)
-        controls = weights * complements
-        cases = controls * odds
-        return cases, controls, cases * complements
-
-    def compute_intercept_steps(intercepts: Array) -> tuple[Array, float]:
-        cases, controls, curvature = (part.sum(axis=-1) for part in split_weights(intercepts))
-        return (log_odds - np.log(cases / controls)) * cases * controls / curvature, 1e-7
-
-    starts = log_odds + np.zeros_like(slopes)
-    cases, _, curvatures = split_weights(
-        find_roots(compute_intercept_steps, starts, np.abs(scores).max(axis=-1))
+    shape, point_count = scores.shape[:-1], scores.shape[-1]
+    radii = (
+        np.ascontiguousarray(np.abs(slopes * deviations) * np.abs(points).max(axis=1)).clip(max=150).ravel()
     )
-    centers = (curvatures * points).sum(axis=-1) / curvatures.sum(axis=-1)
-    information = (curvatures * (points - centers[..., None]) ** 2).sum(axis=-1) + _MIN_SHARE
+    relative_odds = np.ascontiguousarray(np.exp(scores)).reshape(-1, point_count)
+    arrays = map(np.ascontiguousarray, (points, weights, log_odds))
+    case_sums, centers, information = _fit_intercepts(*arrays, relative_odds, radii).reshape(3, *shape)
     return Prediction(
-        observed - totals * deviations * (cases * points).sum(axis=-1),
-        totals * deviations**2 * information,
+        observed - totals * deviations * case_sums,
+        totals * deviations**2 * (information + _MIN_SHARE),
         np.stack([np.zeros_like(centers), deviations * centers], axis=-1),
     )
+
+
+@compile_kernel
+def _fit_intercepts(
+    points: Array, weights: Array, log_odds: Array, relative_odds: Array, radii: Array
+) -> Array:
+    """For each row of `relative_odds`, find the intercept at which its cohort has the observed `log_odds`.
+
+    The rows cycle through the cohorts. The search is that of `score_intervals.find_roots`. Return the sum of
+    the points over the cases, and their mean and sum of squared deviations, weighted by the information.
+    """
+    results, curvatures = np.empty((3, len(radii))), np.empty(points.shape[1])
+    for row in range(len(radii)):
+        cohort = row % len(log_odds)
+        intercept, last_length = log_odds[cohort], math.inf
+        lower, upper = intercept - radii[row], intercept + radii[row]
+        for _ in range(_MAX_ITERATION_COUNT):
+            base_odds = math.exp(intercept)
+            cases = controls = curvature = case_sum = curvature_sum = 0.0
+            for index in range(len(curvatures)):
+                odds = base_odds * relative_odds[row, index]
+                complement = 1 / (1 + odds)
+                control = weights[cohort, index] * complement
+                case = control * odds
+                curvatures[index] = case * complement
+                cases, controls, curvature = cases + case, controls + control, curvature + curvatures[index]
+                case_sum += case * points[cohort, index]
+                curvature_sum += curvatures[index] * points[cohort, index]
+            step = (log_odds[cohort] - np.log(cases / controls)) * cases * controls / curvature
+            if np.minimum(abs(step), upper - lower) <= _INTERCEPT_TOLERANCE:
+                break
+            lower, upper = (intercept, upper) if step > 0 else (lower, intercept)
+            is_newton = abs(step) < 0.75 * min(upper - lower, last_length)
+            intercept = intercept + step if is_newton else (lower + upper) / 2
+            last_length = abs(step) if is_newton else math.inf
+        center, information = curvature_sum / curvature, 0.0
+        for index in range(len(curvatures)):
+            information += curvatures[index] * (points[cohort, index] - center) ** 2
+        results[0, row], results[1, row], results[2, row] = case_sum, center, information
+    return results

@@ -73,13 +73,18 @@ def pool_cohorts(
     The cohort is the last axis of `cohorts`.
     """
     is_usable = np.isfinite(cohorts.variances).reshape(-1, len(site_indices)).all(axis=0)
-    sites = np.unique(site_indices[is_usable])
-    membership = 1.0 * (site_indices[is_usable, None] == sites)
-    values, variances, biases = (column[..., is_usable] for column in cohorts)
-    weights = 1 / (variances if predicted_variances is None else predicted_variances[is_usable])
-    totals = weights @ membership
-    means, mean_biases = ((column * weights) @ membership / totals for column in (values, biases))
-    return sites, Estimates(means, (weights * variances * weights) @ membership / totals**2, mean_biases)
+    rows = np.flatnonzero(is_usable)
+    rows = rows[np.argsort(site_indices[rows], kind="stable")]
+    starts = np.flatnonzero(np.diff(site_indices[rows], prepend=-1))
+    sites, (values, variances, biases) = site_indices[rows[starts]], (column[..., rows] for column in cohorts)
+    if len(sites) == len(rows):
+        return sites, Estimates(values, variances, biases)
+    weights = 1 / (variances if predicted_variances is None else predicted_variances[rows])
+    totals, *sums = (
+        np.add.reduceat(weights * column, starts, axis=-1)
+        for column in (1, values, weights * variances, biases)
+    )
+    return sites, Estimates(sums[0] / totals, sums[1] / totals**2, sums[2] / totals)
 
 
 def combine_sites(
