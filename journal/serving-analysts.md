@@ -42,3 +42,14 @@ Raw connections to the leader, with 300 variables. All replicas and clients shar
 The last row added the fixed limit of 256 waiting reads, since the whole burst had arrived before the oldest read was a second old. Parsing, authenticating and refusing a request are not paced, which is the likely cause of the 1.4 s.
 
 On starved cores, almost half of a replica's requests were the clients' probes. They now have a paced queue of their own.
+
+## Questions for separate machines
+
+Written before the run. On one machine the clients take the replicas' cores, and 200 sites with 100 million rows and 1,000 variables do not fit.
+
+1. How long does an epoch's first search of that size take with 16 sites down, four dying and a killed leader, in how much memory, and is its graph the reference's and within the error limits?
+2. What do 3 and 5 replicas of 8 cores serve to 200 analysts on other machines during a search, at that size and at 40 sites and 300 variables? How long does a request wait when the leader is killed or paused?
+3. Do four compute machines give three times the searches of one, when every segment crosses a network, and with one of them killed?
+4. What breaks first at 500 sites?
+
+That needs 5 replicas, 4 compute machines that also run the clients, 3 replicas for the large study at the same time, and 12 machines for its sites, each with 8 cores.
