@@ -91,9 +91,10 @@ async def record_history(context: Context, update: messages.HistoryUpdate) -> No
 )
 async def get_ledger_page(context: Context, request: LedgerRequest) -> messages.LedgerPage:
     page = await context.node.services.ledgers.read_page(context.caller, request.after)
+    # Until state format 8, a leader of an earlier release could store an offer without its epochs.
     return replace(
         page,
-        entry_format_version=messages.ENTRY_FORMAT_VERSION,
+        entry_format_version=messages.ENTRY_FORMAT_VERSION if context.state.format_version >= 8 else 0,
         offer_tag=get_offer_tag(context.state.sites[context.caller]),
     )
 
