@@ -30,6 +30,8 @@ class FakeSite:
     charges: dict = field(default_factory=dict)
     stored_ids: dict = field(default_factory=lambda: defaultdict(set))
     gated_ids: set = field(default_factory=set)
+    can_sample: bool = True
+    record_count: int = 1000
 
     def refresh(self, today, dictionary=DICTIONARY):
         cohort = Cohort(f"{self.name} {today}", dictionary.names, NoisePlan())
@@ -54,8 +56,10 @@ class FakeSite:
             previous_export=next(iter(previous), None),
             dictionary_digests=tuple(map(compute_dictionary_digest, self.dictionaries)),
             refresh_epoch=self.refresh_epoch,
+            can_sample=self.can_sample,
         )
-        return SiteView(offer, self.charges, self.stored_ids, defaultdict(lambda: 1000), self.gated_ids)
+        counts = defaultdict(lambda: self.record_count)
+        return SiteView(offer, self.charges, self.stored_ids, counts, self.gated_ids)
 
     def answer_query(self, cohort_id, round_name, query_id):
         """A real site refuses a second query of a round, and a new query of its previous export."""
@@ -88,7 +92,7 @@ class FakeConsortium:
         query_id = compute_digest(encode_canonical(roster))
         self.round_names[query_id] = PLAN_ROUNDS[len(plan.rounds)]
         rounds = (*plan.rounds, PlanRound(query_id, "content", roster.dictionary, roster.sites))
-        plans = [*(item for item in self.plans if item != plan), Plan(plan.variables, plan.base, rounds)]
+        plans = [*(item for item in self.plans if item != plan), msgspec.structs.replace(plan, rounds=rounds)]
         # A new leader has only the stored plans.
         self.plans = msgspec.json.decode(encode_canonical(plans), type=list[Plan])
         return None
@@ -252,3 +256,13 @@ def test_previous_export_without_its_follow_up_does_not_serve(consortium):
     roster = consortium.collect_roster()
     assert roster.sites[0].cohorts[0].cohort_id != cohort_id and roster.sites[1:] == first.sites[1:]
     assert roster.sites[0].cohorts[0].query_ids == first.sites[0].cohorts[0].query_ids
+
+
+@pytest.mark.parametrize(
+    ("can_sample", "record_count", "expected"),
+    [(True, 10**10, False), (False, 1000, False), (False, 10**10, True)],
+)
+def test_plan_uses_all_records_while_a_failed_site_cannot_sample(can_sample, record_count, expected):
+    consortium = FakeConsortium()
+    consortium.sites["a"].record_count, consortium.sites["e"].can_sample = record_count, can_sample
+    assert bool(consortium.collect_roster({"e"}).plan.uses_all_records) == expected

@@ -222,6 +222,8 @@ class Offer(msgspec.Struct, frozen=True):
     fit_remaining: Price = Price(0.0, 0.0)
     # Those that the steward has approved, and whose variables the export in service has.
     populations: Annotated[tuple[OfferedPopulation, ...], Meta(max_length=MAX_APPROVED_POPULATION_COUNT)] = ()
+    # The site's release accepts `FamilyQuery.max_record_count`.
+    can_sample: bool = False
 
     @property
     def exports(self) -> tuple[OfferedExport, ...]:

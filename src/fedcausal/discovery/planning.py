@@ -5,6 +5,7 @@ from itertools import chain
 from typing import Literal
 
 import numpy as np
+from msgspec import structs
 
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
@@ -28,7 +29,7 @@ from fedcausal.protocol.family_queries import (
     build_family_query,
     validate_family_query,
 )
-from fedcausal.protocol.plans import RoundContent, StoredInputs
+from fedcausal.protocol.plans import RoundContent, StoredInputs, choose_max_record_count
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Knowledge, Thresholds
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
@@ -67,7 +68,22 @@ def derive_plan_round(
         planned = [item for item in planned if not all((item.child, x) in covered for x in item.tested)]
     planned += tables
     regressions = [converted for item in planned if (converted := item.convert_indices(indices))]
-    return build_round(engine, regressions, None if round_index else pin_orders(evidence.orders, variables))
+    content = build_round(
+        engine, regressions, None if round_index else pin_orders(evidence.orders, variables)
+    )
+    if isinstance(content.query, FamilyQuery) and (max_count := _get_max_record_count(roster, source)):
+        return RoundContent(structs.replace(content.query, max_record_count=max_count), content.details)
+    return content
+
+
+def _get_max_record_count(roster: Roster, source: StoredInputs) -> int:
+    """The second round has the sample of the first, which an earlier release may have derived."""
+    assert roster.plan
+    if roster.plan.rounds:
+        query = source.get_round_content(roster.plan.rounds[0]).query
+        return query.max_record_count if isinstance(query, FamilyQuery) else 0
+    counts = [cohort.noisy_record_count for site in roster.sites for cohort in site.cohorts]
+    return choose_max_record_count(roster.plan, counts)
 
 
 def build_round(

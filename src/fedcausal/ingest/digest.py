@@ -39,13 +39,17 @@ def mix_bits(state: np.uint64) -> np.uint64:
 
 
 @compile_subroutine
+def canonicalize_word(word: np.uint64) -> np.uint64:
+    """Take the bits of a float32. Negative zero is zero, and all NaN bit patterns are one missing value."""
+    magnitude = word & np.uint64(0x7FFFFFFF)
+    word = np.uint64(0) if magnitude == 0 else word
+    return np.uint64(0x7FC00000) if magnitude > 0x7F800000 else word
+
+
+@compile_subroutine
 def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint64], words: Column) -> None:
     for row in range(len(words)):
-        word = np.uint64(words[row])
-        magnitude = word & np.uint64(0x7FFFFFFF)
-        # Negative zero is zero, and all NaN bit patterns are one missing value.
-        word = np.uint64(0) if magnitude == 0 else word
-        word = np.uint64(0x7FC00000) if magnitude > 0x7F800000 else word
+        word = canonicalize_word(np.uint64(words[row]))
         first_lane[row] = mix_bits(first_lane[row] + word)
         second_lane[row] = mix_bits(second_lane[row] ^ word)
 

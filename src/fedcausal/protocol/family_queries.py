@@ -33,6 +33,8 @@ MAX_TABLE_CELL_COUNT, MAX_CELL_COUNT = 4096, 1_000_000
 MAX_TABLE_COUNT = 4096
 # With more, the tables of two rounds together approach the noise floor: see contingency_floor.py.
 MAX_TABLE_VARIABLE_COUNT = 8
+# The least `max_record_count`. A smaller sample would save no time.
+MIN_SAMPLE_SIZE = 1_000_000
 CURVE_BASIS_SIZE = 8
 # The limit on every number in a query. It keeps the kernel's float32 arithmetic finite.
 MAX_MAGNITUDE = 1e6
@@ -191,6 +193,9 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
     # The tables get this share of the query's rho and of its floor share, and the families the rest.
     tables: Annotated[tuple[Table, ...], Meta(max_length=MAX_TABLE_COUNT)] = ()
     table_share: float = _NO_TABLE_SHARE
+    # If not 0, a cohort with a larger released count sums the families over a sample of about this size.
+    # Sites before release 0.10.0 refuse the field.
+    max_record_count: int = 0
 
     def __post_init__(self) -> None:
         if not self.table_share:
@@ -274,6 +279,11 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
     if query.price:
         _check_numbers("price.rho", (query.price.rho,), (1,), _MIN_PRICE)
         _check_numbers("price.floor_share", (query.price.floor_share,), (1,), _MIN_PRICE, 1)
+    if query.max_record_count and (query.round == "fit" or query.max_record_count < MIN_SAMPLE_SIZE):
+        raise InputError(
+            f"a query of round {query.round!r} has max_record_count {query.max_record_count}; "
+            f"expected 0, or at least {MIN_SAMPLE_SIZE} in a round of the plan"
+        )
     # The floor's argument for a filter holds for one family.
     if (query.round, len(query.families)) != ("fit", 1):
         if any(family.filters for family in query.families):

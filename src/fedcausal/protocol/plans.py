@@ -23,6 +23,8 @@ from fedcausal.protocol.roster import (
 
 # The families, and their follow-up.
 PLAN_ROUND_COUNT = 2
+# A cohort's families use at least this many records, and in a study of few variables this many values.
+_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT = 12_000_000, 3_600_000_000
 
 
 class RoundContent(msgspec.Struct, frozen=True):
@@ -65,6 +67,12 @@ def start_plan(
     names = {name for holder in holders for name in holder.variable_names}
     names.update(variable.name for variable in (base.variables if base else ()))
     return Plan(tuple(variable for variable in dictionary.variables if variable.name in names), base)
+
+
+def choose_max_record_count(plan: Plan, record_counts: Iterable[int]) -> int:
+    """Return the `FamilyQuery.max_record_count` for cohorts of these sizes. See journal/site-passes.md."""
+    limit = max(_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT // max(len(plan.variables), 1))
+    return limit if not plan.uses_all_records and any(count > limit for count in record_counts) else 0
 
 
 def extend_plan(sources: Roster, content: RoundContent) -> Plan:

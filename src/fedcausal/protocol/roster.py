@@ -106,6 +106,8 @@ class Plan(msgspec.Struct, frozen=True):
     base: "Plan | None" = None
     # The rounds that are derived so far.
     rounds: tuple[PlanRound, ...] = ()
+    # True if a large cohort would answer from a sample, but a site's release predates samples.
+    uses_all_records: bool | UnsetType = UNSET
 
     def iterate_rounds(self) -> Iterator[PlanRound]:
         """Yield the rounds of `base` too."""

@@ -1,39 +1,26 @@
 """Restricts a cohort's records to the dictionary's population."""
 
-from collections.abc import Sequence
-from functools import cached_property
-
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.population import Condition
+from fedcausal.queries.selection import SelectedTable
 
 
-class PopulationTable:
-    """A `CohortTable` of the records of `source` that are in `dictionary.population`.
+class PopulationTable(SelectedTable):
+    """The records of `source` that are in `dictionary.population`.
 
-    Whether a record is kept depends on that record alone, so no sensitivity changes. A block can be empty.
+    Whether a record is kept depends on that record alone, so no sensitivity changes.
     """
 
     def __init__(self, source: CohortTable, dictionary: Dictionary) -> None:
         assert dictionary.population
-        self.variable_names, self.block_count = source.variable_names, source.block_count
-        self._source, self._dictionary, self._population = source, dictionary, dictionary.population
-        # By block index. A block has at most 2**16 rows.
+        super().__init__(source, self._find_rows)
+        self._dictionary, self._population = dictionary, dictionary.population
+        # By block index.
         self._row_indices: dict[int, NDArray[np.uint16]] = {}
-
-    @cached_property
-    def row_count(self) -> int:
-        return sum(len(self._find_rows(index)) for index in range(self.block_count))
-
-    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
-        rows = self._find_rows(block_index).astype(np.intp)
-        columns = [column.take(rows) for column in self._source.read_block(block_index, variable_names)]
-        for column in columns:
-            column.flags.writeable = False
-        return columns
 
     def _find_rows(self, block_index: int) -> NDArray[np.uint16]:
         if block_index not in self._row_indices:

@@ -14,7 +14,7 @@ from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
 from fedcausal.coordinator.sites.exclusions import find_study_exclusion
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import PLAN_ROUNDS, get_epoch, get_epoch_start
-from fedcausal.protocol.plans import build_roster, is_complete, start_plan
+from fedcausal.protocol.plans import build_roster, choose_max_record_count, is_complete, start_plan
 from fedcausal.protocol.queries import COUNT_QUERY_ID, SUMMARY_QUERIES
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Plan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
@@ -185,7 +185,11 @@ class _Collection:
         ):
             return base
         cohorts = [cohort for export in exports.values() for cohort in export.cohorts]
-        return start_plan(self._dictionary, cohorts, base)
+        plan, sites = start_plan(self._dictionary, cohorts, base), self._sites.values()
+        counts = (site.record_counts[item.cohort_id] or 0 for site in sites for item in site.offer.cohorts)
+        if not all(site.offer.can_sample for site in sites) and choose_max_record_count(plan, counts):
+            return replace(plan, uses_all_records=True)
+        return plan
 
     def _list_query_ids(self, name: str, cohort: Cohort, plan: Plan) -> tuple[str, ...]:
         """A cohort answers each round once, so the query that it was charged for overrides that of `plan`."""

@@ -135,12 +135,15 @@ def _encode_codes(codes: Bytes) -> Bytes:
 
 @numba.njit
 def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> None:
-    mask = (1 << bit_width) - 1
+    # The casts keep the arithmetic in bytes, of which a vector holds the most.
+    mask, byte_offset = np.uint8((1 << bit_width) - 1), np.uint8(offset)
     for plane_index in range(8 // bit_width):
         plane = codes[plane_index * len(packed) : (plane_index + 1) * len(packed)]
-        shift = (plane_index * bit_width) & 7
+        # A product with this power of 2 has the plane in its upper byte. Variable shifts vectorize poorly.
+        factor = np.uint16(256 >> (plane_index * bit_width))
         for index in range(len(plane)):
-            plane[index] = ((packed[index] >> shift) & mask) + offset
+            shifted = np.uint8(np.uint16(packed[index] * factor) >> np.uint16(8))
+            plane[index] = (shifted & mask) + byte_offset
 
 
 @compile_shared_subroutine

@@ -16,6 +16,7 @@ from fedcausal.queries.family.answer import check_family_answer
 from fedcausal.queries.family.contingency import build_table_design, compute_table_answer
 from fedcausal.queries.family.contingency_answer import TABLE_ARRAY_NAMES, check_table_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
+from fedcausal.queries.family.sample import sample_records
 from fedcausal.queries.kind import Computation, QueryKind
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
@@ -31,6 +32,7 @@ class FamilyKind(QueryKind[FamilyQuery]):
     sensitivity_argument = (
         "A record's weight in each family is chosen so that its contributions to all families stay within "
         "one norm bound. See kernel.py for the bound, and release.py for the rounding errors. "
+        "It adds at most itself to the sample of a large cohort: see sample.py. "
         "A record adds a fixed integer to at most one cell of each table: see contingency.py."
     )
 
@@ -97,9 +99,19 @@ def _compute_families(
             mechanism.floor_share / mechanism.min_record_count**2,
             moment_answer=moment_answer,
         )
-    if not computation.get_answer(CountQuery())["noise_deviation"][0]:
+    count_answer, table = computation.get_answer(CountQuery()), computation.table
+    if not count_answer["noise_deviation"][0]:
         design = remove_clipping(design)
-    return compute_family_answer(computation.table, design, mechanism, computation.thread_count)
+    if query.max_record_count and design.models:
+        names = computation.cohort.variable_names
+        table = sample_records(
+            table,
+            sorted([*names, *computation.dictionary.list_time_names(names)]),
+            query.max_record_count,
+            int(count_answer["record_count"][0]),
+            computation.thread_count,
+        )
+    return compute_family_answer(table, design, mechanism, computation.thread_count)
 
 
 def _compute_tables(

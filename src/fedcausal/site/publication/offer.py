@@ -31,6 +31,7 @@ def build_empty_offer(config: SiteConfig, keys: SiteKeys) -> Offer:
         allows_evidence_bundles=config.allows_evidence_bundles,
         lifetime_rho=(approval.options if approval else BudgetOptions()).lifetime_rho,
         answer_code_version=ANSWER_CODE_VERSION,
+        can_sample=True,
         recovery_reason="conflict" if config.has_conflict and not config.is_withdrawn else None,
     )
 
