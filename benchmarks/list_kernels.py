@@ -20,6 +20,7 @@ from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.numerics.kernel_list import LIST_PATH, decode_type, encode_type
+from fedcausal.queries.family.sample import sample_records
 from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.simulation.warm_up import compile_search
 from fedcausal.web.report import render_report
@@ -33,6 +34,8 @@ def run_searches(directory):
         freeze_cohort(source, directory / name)
         tables[name] = open_cohort(directory / name)
         check_totals(source, tables[name])
+        names = tables[name].variable_names
+        sample_records(tables[name], names, 1, 2, 1).read_block(0, names)
     result = run_reference(PooledSites(registry.dictionary, tables, seed=1))
     render_report(result.graph, result.inspector.roster, result.inspector)
     run_warm_up_search()
