@@ -1,4 +1,4 @@
-"""Emulates the sample of large cohorts on the answers of a bundle that used all records, and scores the graph.
+"""Emulates the sample of large cohorts on the answers of a bundle without one, and scores the graph.
 
 python -m experiments.family_sample_replay STUDY BUNDLE LIMIT,NOISE_RATIO,SEED...
 
