@@ -24,7 +24,7 @@ from fedcausal.protocol.roster import (
 # The families, and their follow-up.
 PLAN_ROUND_COUNT = 2
 # A cohort's families use at least this many records, and in a study of few variables this many values.
-_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT = 10_000_000, 3_000_000_000
+_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT = 12_000_000, 3_600_000_000
 
 
 class RoundContent(msgspec.Struct, frozen=True):

@@ -148,8 +148,8 @@ def test_invalid_sample_size_is_refused(round_name, count):
 
 def test_only_a_cohort_with_many_values_is_sampled():
     narrow, wide = (Plan(DICTIONARY.variables[:1] * count) for count in (30, 300))
-    assert plans.choose_max_record_count(wide, [1000, 50_000_000]) == 10_000_000
-    assert not plans.choose_max_record_count(wide, [10_000_000] * 40)
+    assert plans.choose_max_record_count(wide, [1000, 50_000_000]) == 12_000_000
+    assert not plans.choose_max_record_count(wide, [12_000_000] * 40)
     assert not plans.choose_max_record_count(narrow, [50_000_000])
     assert not plans.choose_max_record_count(replace(wide, uses_all_records=True), [50_000_000])
 
