@@ -1,6 +1,7 @@
 """Records runs under faults and checks them against the promises in docs/guarantees.md."""
 
 import multiprocessing
+import os
 import signal
 import threading
 from concurrent.futures import ProcessPoolExecutor
@@ -13,9 +14,11 @@ import msgspec
 import typer
 
 from checker import operations
+from checker.calendar import DATE_FILE_VARIABLE
 from checker.campaign import format_summary, read_verdicts, run_and_check
 from checker.history import Condition, ConditionKind, Fault, Recorder, read_history
 from checker.local_run import Profile, RunOptions
+from checker.new_year import start_new_year
 from checker.plan import RunDirectory
 from checker.probes import Probes, record_final_status
 from checker.study import StudySize, prepare_run
@@ -36,12 +39,12 @@ def run_campaign(
     run_count: int = 1,
     jobs: Annotated[int, typer.Option(help="Concurrent runs; each needs about 3 cores.")] = 1,
     earlier_python: Annotated[
-        str | None, typer.Option(help="For the profile upgrade: an interpreter with the earlier release.")
+        str | None, typer.Option(help="For the upgrade profiles: an interpreter with the earlier release.")
     ] = None,
 ) -> None:
     """Record and check runs on this machine."""
-    if profile == "upgrade" and earlier_python is None:
-        raise typer.BadParameter("the profile upgrade needs --earlier-python")
+    if profile.startswith("upgrade") and earlier_python is None:
+        raise typer.BadParameter(f"the profile {profile} needs --earlier-python")
     options = RunOptions(profile, earlier_python=earlier_python)
     run_seed = partial(run_and_check, output_directory, options=options)
     with ProcessPoolExecutor(jobs, multiprocessing.get_context("spawn")) as executor:
@@ -64,9 +67,10 @@ def prepare_directory(
     variable_count: int = 20,
     row_count: int = 2_000_000,
     growing_site_count: Annotated[int, typer.Option(help="Sites with cohorts to add.")] = 30,
+    has_next_year: Annotated[bool, typer.Option(help="Add fits, and exports for `start-year`.")] = False,
 ) -> None:
     """Write a study and a cluster for separate machines. Each node runs `python -m checker.node_main`."""
-    size = StudySize(site_count, variable_count, row_count, growing_site_count)
+    size = StudySize(site_count, variable_count, row_count, growing_site_count, has_next_year=has_next_year)
     addresses = [parse_replica_address(text) for text in [*replicas, spare]]
     prepare_run(RunDirectory(run_directory), seed, size, addresses)
 
@@ -76,6 +80,21 @@ def add_site_cohorts(run_directory: Path, site: str, history: HistoryDirectory) 
     """Add the new patients of one of the plan's growing sites, on that site's machine."""
     with closing(Recorder(history, "steward")) as recorder:
         operations.add_cohorts(RunDirectory(run_directory), recorder, site)
+
+
+@app.command("start-year")
+def start_next_year(
+    run_directory: Path,
+    history: HistoryDirectory,
+    sites: Annotated[list[str] | None, typer.Argument()] = None,
+) -> None:
+    """Advance the date of this machine's nodes, and freeze the new year's exports of `sites`."""
+    directory = RunDirectory(run_directory)
+    os.environ[DATE_FILE_VARIABLE] = str(directory.get_date_path("stewards"))
+    with closing(Recorder(history, "steward")) as recorder:
+        start_new_year(directory, recorder)
+        for site in sites or ():
+            operations.freeze_next_export(directory, recorder, site)
 
 
 @app.command("create-spare")

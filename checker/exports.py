@@ -33,6 +33,8 @@ class Exports:
         plan = directory.read_plan()
         paths = [(site, directory.get_export_path(site)) for site in plan.lifetime_rhos]
         paths.append((plan.refreshing_site, directory.refreshed_export_path))
+        if plan.has_next_year:
+            paths += [(site, directory.get_next_export_path(site)) for site in plan.eligible_sites]
         self._addition_paths = {
             path: site
             for site in plan.growing_sites

@@ -126,6 +126,8 @@ class Report(_Event, frozen=True):
         "addition",
         # The site `node` may release these cohorts. `content` maps each id to its files' content digests.
         "manifest",
+        # The site `node` has frozen its export for the next year.
+        "next_export",
         # A site's directory was copied for the clone `node`.
         "directory_copy",
         # The coordinator has the decisions of the steward of `node`, which `content` gives as JSON.

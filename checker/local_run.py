@@ -18,6 +18,7 @@ from checker.calendar import DATE_FILE_VARIABLE, write_date
 from checker.fault_schedule import SITE_TIMEOUT, FaultSchedule
 from checker.history import Recorder
 from checker.impairments import Impairments
+from checker.new_year import NewYearScenario
 from checker.plan import RunDirectory
 from checker.probes import Probes, record_final_status
 from checker.rollback_scenario import RollbackScenario
@@ -41,6 +42,7 @@ Profile = Literal[
     "disk_wipes",
     "restore",
     "upgrade",
+    "upgrade_early_sites",
     "nightly",
     "lost_additions",
     "combined",
@@ -48,6 +50,7 @@ Profile = Literal[
     "forced_removal",
     "minority_override",
     "rollbacks",
+    "new_year",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -55,6 +58,7 @@ _SCENARIOS = {
     "disk_wipes": Scenarios.wipe_disks,
     "restore": Scenarios.restore_backup,
     "upgrade": Scenarios.upgrade_nodes,
+    "upgrade_early_sites": Scenarios.upgrade_sites_early,
     "nightly": Scenarios.add_nights,
     "lost_additions": Scenarios.lose_additions,
     "forced_removal": Scenarios.force_removal,
@@ -72,6 +76,7 @@ _IMPAIRED_PROFILES = (
     "forced_removal",
     "minority_override",
     "rollbacks",
+    "new_year",
 )
 # Each is too small to be sealed alone.
 _NIGHT_COUNT = 34
@@ -92,7 +97,7 @@ class RunOptions(msgspec.Struct, frozen=True):
     duration: float = 25.0
     reader_count: int = 20
     size: StudySize = StudySize()
-    # For the profile "upgrade": the interpreter of an environment with the earlier release.
+    # For the profiles "upgrade*": the interpreter of an environment with the earlier release.
     earlier_python: str | None = None
 
 
@@ -107,10 +112,12 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         # An outbound proxy cannot reach them. The nodes inherit the setting.
         stack.enter_context(mock.patch.dict(os.environ, no_proxy=",".join(hosts)))
         has_impairments = options.profile in _IMPAIRED_PROFILES
-        earlier_python = options.earlier_python if options.profile == "upgrade" else None
+        earlier_python = options.earlier_python if options.profile.startswith("upgrade") else None
         is_combined = options.profile == "combined"
         has_nights = is_combined or options.profile in ("nightly", "lost_additions")
-        size = replace(options.size, night_count=_NIGHT_COUNT * has_nights)
+        size = replace(
+            options.size, night_count=_NIGHT_COUNT * has_nights, has_next_year=options.profile == "new_year"
+        )
         if has_site_deaths := options.profile == "site_deaths":
             size = replace(size, growing_site_count=GROWING_SITE_COUNT)
         plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
@@ -149,6 +156,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
             _interrupt_searches(workload, supervisor)
         elif has_site_deaths:
             SiteDeaths(supervisor, workload).run_steps()
+        elif plan.has_next_year:
+            NewYearScenario(supervisor, workload, options.duration).run_steps()
         elif options.profile == "rollbacks":
             workload.start_writers()
             RollbackScenario(supervisor, workload, restart_workload).run_steps()

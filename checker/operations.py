@@ -118,6 +118,14 @@ def refresh_export(directory: RunDirectory, recorder: Recorder, site: str, path:
         replace_export(directory.get_site_directory(site))
 
 
+def freeze_next_export(directory: RunDirectory, recorder: Recorder, site: str) -> None:
+    """Freeze the export that the next year's period includes. It needs no `site replace`."""
+    path, dictionary = directory.get_next_export_path(site), read_dictionary(directory.dictionary_path)
+    recorder.record_event(Fault(start := time.time(), "new_snapshot", site, detail="next_year"))
+    take_snapshot(directory.get_site_directory(site), open_source(path, dictionary), dictionary)
+    recorder.record_event(Report("next_export", site, start, time.time(), ""))
+
+
 def create_spare_replica(directory: RunDirectory) -> None:
     """The same as `fedcausal cluster create-replica`."""
     plan = directory.read_plan()

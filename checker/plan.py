@@ -15,6 +15,8 @@ PLAN_FORMAT_VERSION = 2
 CLONE_SUFFIX = "-clone"
 # Every node's calendar starts here, so that no run depends on the real date.
 START_DATE = date(2030, 2, 2)
+# A new period for every site, and within the 14 days in which previous exports can serve.
+NEXT_YEAR_DATE = date(2031, 1, 2)
 
 
 class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +37,8 @@ class RunPlan(msgspec.Struct, frozen=True, kw_only=True):
     growing_sites: list[str]
     # If positive, the growing sites' further patients are split into this many exports instead of one.
     night_count: int = 0
+    # Each eligible site has an export for the next year, and an analyst submits fits.
+    has_next_year: bool = False
     # Nodes follow the file of impairments, and replicas compact their logs within seconds.
     has_impairments: bool = False
     # Replicas pack evidence and expire unused data within seconds. Analysts read only published rosters.
@@ -101,6 +105,11 @@ class RunDirectory:
     def impairments_path(self) -> Path:
         return self.path / "impairments.json"
 
+    @property
+    def run_date_path(self) -> Path:
+        """Absent while the date is START_DATE."""
+        return self.path / "run-date"
+
     def get_archived_bundle_path(self, search_id: str) -> Path:
         return self.archive_directory / search_id / "evidence.zip"
 
@@ -109,6 +118,10 @@ class RunDirectory:
 
     def get_export_path(self, site: str) -> Path:
         return self.study_directory / "sites" / f"{site}.parquet"
+
+    def get_next_export_path(self, site: str) -> Path:
+        """The site's full export for the year of NEXT_YEAR_DATE."""
+        return self.study_directory / "next-year" / f"{site}.parquet"
 
     def get_addition_paths(self, site: str) -> tuple[Path, Path]:
         """The second export has fewer records than min_record_count."""

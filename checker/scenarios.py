@@ -225,6 +225,32 @@ class Scenarios:
                     self._wait_for_vote(leader)
         supervisor.wait_and_recover(25.0)
 
+    def upgrade_sites_early(self) -> None:
+        """Upgrade the sites under the only upgraded replica, and then let the earlier release lead again."""
+        supervisor = self._supervisor
+        first_id, *other_ids = self._random.sample(sorted(supervisor.members), len(supervisor.members))
+        supervisor.upgrade_node(first_id)
+        self._wait_for_vote(first_id)
+        self._move_leadership({first_id})
+        for site in self._plan.lifetime_rhos:
+            supervisor.upgrade_node(site)
+            supervisor.wait_and_recover(2.0)
+        self._move_leadership(set(other_ids))
+        supervisor.wait_and_recover(15.0)
+        for name in other_ids:
+            supervisor.upgrade_node(name)
+            self._wait_for_vote(name)
+        supervisor.wait_and_recover(10.0)
+
+    def _move_leadership(self, replica_ids: set[str]) -> None:
+        def pause_other_leader() -> bool:
+            if (leader := self._supervisor.find_leader()) and leader not in replica_ids:
+                self._supervisor.fault_node(leader, "pause", 2.5, True)
+                self._wait_for_vote(leader)
+            return leader in replica_ids
+
+        self._wait_until(pause_other_leader, f"a leader among {sorted(replica_ids)}")
+
     def force_removal(self) -> None:
         """Lose the quorum while a survivor holds every confirmed write, and remove the lost replicas."""
         supervisor = self._supervisor

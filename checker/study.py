@@ -60,6 +60,8 @@ class StudySize(msgspec.Struct, frozen=True):
     growing_site_count: int = 1
     # If positive, the largest sites grow, by this many equal additions.
     night_count: int = 0
+    # Each site also gets a full export for the next year.
+    has_next_year: bool = False
 
 
 def prepare_run(
@@ -91,13 +93,20 @@ def prepare_run(
     pq.write_table(export.slice(0, SMALL_GROUP_SIZE), directory.get_export_path(_TINY_SITE))
 
     lifetime_rhos = dict.fromkeys([*model.site_names, _TINY_SITE], 1.0)
-    lifetime_rhos[tight_site] = choices.choice(_TIGHT_LIFETIME_RHOS)
+    tight_rho = choices.choice(_TIGHT_LIFETIME_RHOS)
+    # A new plan needs new exports at 80% of the sites, so most such studies have no tight budget.
+    if not size.has_next_year or seed % 3 == 0:
+        lifetime_rhos[tight_site] = tight_rho
     candidates = [name for name in by_size if name != refreshing_site]
     growing_sites = sorted(choices.sample(candidates, size.growing_site_count))
     if size.night_count:
         growing_sites = sorted(candidates[-size.growing_site_count :])
     for site in growing_sites:
         _split_export(directory, site, size.night_count)
+    for site in model.site_names if size.has_next_year else ():
+        export, path = pq.read_table(directory.get_export_path(site)), directory.get_next_export_path(site)
+        path.parent.mkdir(exist_ok=True)
+        pq.write_table(export.slice(0, len(export) - 2), path)
     plan = RunPlan(
         seed=seed,
         replica_addresses={f"replica-{number}": item for number, item in enumerate(replicas[:-1], 1)},
@@ -108,6 +117,7 @@ def prepare_run(
         withdrawing_site=withdrawing_site,
         growing_sites=growing_sites,
         night_count=size.night_count,
+        has_next_year=size.has_next_year,
         has_impairments=has_impairments,
         has_short_retention=has_short_retention,
         earlier_python=earlier_python,

@@ -21,6 +21,7 @@ from checker.promises import (
     decided_tests,
     decisions,
     disclosure,
+    fits,
     grace_periods,
     graphs,
     quorum,
@@ -62,6 +63,7 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
             check_timelines(decided_tests.check_decided_tests),
             check_timelines(cluster.check_cluster),
             restores.check_restored_tests(observations),
+            fits.check_fit_statuses(observations),
         ),
         "P2": chain(
             check_timelines(graphs.check_graphs, exports),
@@ -78,15 +80,20 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
             check_timelines(quorum.check_quorums, exports),
             availability.check_final_status(observations),
             stored_only.check_stored_progress(observations),
+            fits.check_fit_completion(observations),
         ),
         "P6": chain(
             check_timelines(rounds.check_skipped_tests),
             check_timelines(accuracy.check_reference, exports, job_count),
         ),
-        "P7": check_timelines(accuracy.check_site_differences),
+        "P7": chain(
+            check_timelines(accuracy.check_site_differences), fits.check_fitted_effects(observations)
+        ),
         "P8": disclosure.check_repeated_answers(observations, exports),
         "P9": check_timelines(support.check_support, exports),
-        "P10": check_timelines(records.check_records, exports),
+        "P10": chain(
+            check_timelines(records.check_records, exports), records.check_next_exports(observations, exports)
+        ),
         "P11": chain(rollbacks.check_alarms(observations), rollbacks.check_lost_search_ids(observations)),
         "P12": decisions.check_decisions(observations, exports),
         "slow_parts": slow_parts.check_slow_parts(observations),
@@ -163,6 +170,8 @@ def _count_events(observations: Observations) -> dict[str, int]:
     counts["graphs_with_outside_contributors"] = sum(
         bool(item.get("outside_contributors")) for item in observations.graphs.values()
     )
+    counts.update(f"fits/{reads[-1][1]['state']}" for reads in fits.list_fit_reads(observations).values())
+    counts["fits/effect_reads"] = len(list(fits.list_fitted_effects(observations)))
     counts["edges/all"] = sum(len(graph["edges"]) for graph in observations.graphs.values())
     counts["edges/false"] = len(list(accuracy.list_false_edges(observations)))
     return dict(sorted(counts.items()))

@@ -10,6 +10,7 @@ from contextlib import closing
 from typing import Any
 
 from checker.analyst import READ_TIMEOUT, Analyst
+from checker.fit_load import FitLoad
 from checker.history import Recorder
 from checker.plan import RunDirectory
 from checker.wire import FINAL_STATES, Json, list_graph_tests
@@ -49,7 +50,7 @@ class Workload:
         self._recorder = recorder
         self._reader_count = reader_count
         self._timeout_settings = {"site_timeout": site_timeout} if site_timeout else {}
-        self._executor = ThreadPoolExecutor(reader_count + 4 + 2 * len(self._credential.urls))
+        self._executor = ThreadPoolExecutor(reader_count + 5 + 2 * len(self._credential.urls))
         self._writers: list[Future[None]] = []
         self._readers: list[Future[None]] = []
         self._stop_writing, self._stop_reading = threading.Event(), threading.Event()
@@ -95,6 +96,8 @@ class Workload:
             self._start_analyst(kind, self._submit, kind) for kind in ("official", "exploratory")
         ]
         self._writers.append(self._start_analyst("tester", self._decide_tests))
+        if self._plan.has_next_year:
+            self._writers.append(self._start_analyst("fitter", self._submit_fits))
 
     def start_stored_only_writer(self) -> None:
         def submit_after_first_graph(analyst: Analyst) -> None:
@@ -261,6 +264,13 @@ class Workload:
                 path = f"/v1/rosters/{version}/tests/decide"
                 analyst.retry_request("POST", path, {"keys": keys}, deadline=time.time() + 3)
 
+    def _submit_fits(self, analyst: Analyst) -> None:
+        """Afterwards wait for every fit, and read its effects from every replica."""
+        fit_load = FitLoad(analyst)
+        while not self._stop_writing.wait(analyst.random.uniform(0, 1.0)):
+            fit_load.send_requests(self._member_urls)
+        fit_load.finish(lambda: self._member_urls, lambda: self._deadline)
+
     def _draw_key(self, analyst: Analyst) -> Json:
         x, y, *given = analyst.random.sample(self._variables, analyst.random.randint(2, 5))
         return {"x": min(x, y), "y": max(x, y), "given": sorted(given)}
@@ -353,6 +363,8 @@ class Workload:
         if published and url == self._member_urls[-1]:
             # The first graph has lived through the most faults, and the last member is the newest.
             paths.append(f"{paths[0]}/evidence.zip")
+            # The last graph's bundle has the new year's plan and fits.
+            paths += [f"{paths[len(published) - 1]}/evidence.zip"] * self._plan.has_next_year
         with ThreadPoolExecutor(_AUDIT_THREAD_COUNT) as executor:
             results = [executor.map(get_resource, paths), executor.map(list_tests, versions)]
             if all(itertools.chain(*results)):

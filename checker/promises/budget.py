@@ -12,6 +12,7 @@ import msgspec
 
 from checker.exports import Exports
 from checker.observations import Observations, Release
+from checker.promises.fits import check_fit_charges
 from checker.promises.rounds import check_rounds
 from checker.wire import decode_arrays
 from fedcausal.api import site_messages as messages
@@ -54,6 +55,7 @@ def check_budgets(observations: Observations, exports: Exports) -> Iterator[str]
         yield from _check_chain(site, ledger)
         yield from _check_spending(observations, exports, site, ledger)
         yield from check_rounds(observations, exports, site, ledger.list_entries())
+        yield from check_fit_charges(observations, exports, site, ledger.list_entries())
         for entry in ledger.list_entries():
             for charge in entry.charges:
                 if (key := (site, charge.cohort_id, charge.query_id)) in charges:

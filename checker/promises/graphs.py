@@ -150,7 +150,7 @@ def _check_snapshots(
     }
     # Only a graph that says so may use a site's previous export, and only in the first 14 days of a quarter.
     # A run starts later in its quarter.
-    has_other_dates = any(fault.kind == "clock_jump" for fault in observations.history.faults)
+    has_other_dates = any(fault.kind in ("clock_jump", "new_year") for fault in observations.history.faults)
     refreshed_names = {
         item["name"]
         for item in graph.get("site_records", ())

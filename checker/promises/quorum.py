@@ -38,7 +38,9 @@ def _check_pauses(observations: Observations, exports: Exports) -> Iterator[str]
             continue
         sites, settings = absent.union(observations.plan.eligible_sites), status["settings"]
         if status["pause_reason"].startswith("a new query plan needs the official quorum"):
-            settings = _find_official_settings(observations, search_id) or settings
+            quorum = (_find_official_settings(observations, search_id) or settings)["quorum"]
+            # A site that returns with another variable extends the plan, so no lost one justifies this pause.
+            settings = {"quorum": quorum | {"required_variables": ()}}
         baselines = sites, sites - {observations.plan.withdrawing_site}
         if all(_is_certain_quorum(observations, exports, settings, item, absent) for item in baselines):
             yield f"search {search_id} paused, but the sites other than {sorted(absent)} are a quorum"

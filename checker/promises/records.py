@@ -6,6 +6,7 @@ from pathlib import Path
 from checker.exports import Exports
 from checker.observations import Observations
 from checker.wire import Json, decode_arrays, unpack_gram
+from checker.workload import FINAL_SEARCH_ID
 from fedcausal.api.site_messages import Offer
 
 # Of the records in service. Waiting additions below it count only with the next epoch.
@@ -60,6 +61,24 @@ def check_records(observations: Observations, exports: Exports) -> Iterator[str]
             test_count, margin = test["summary"]["record_count"], _WEIGHT_TOLERANCE * total_count
             if not total_count - optional_count - margin <= test_count <= total_count + margin:
                 yield f"graph {search_id} rests on {total_count} records, but its tests weigh {test_count}"
+
+
+def check_next_exports(observations: Observations, exports: Exports) -> Iterator[str]:
+    """With all nodes back, each site whose budget includes the new year's export takes part with it."""
+    plan, graph = observations.plan, observations.graphs.get(FINAL_SEARCH_ID, {})
+    sites = observations.rosters.get(graph.get("roster_version", ""), {}).get("sites", ())
+    # The refreshing site's steward goes on to correct its export.
+    due_names = {
+        report.node
+        for report in observations.history.reports
+        if report.kind == "next_export"
+        and report.node != plan.refreshing_site
+        and plan.lifetime_rhos[report.node] == max(plan.lifetime_rhos.values())
+    }
+    for site in (site for site in sites if site["name"] in due_names):
+        name, paths = site["name"], exports.paths[site["cohorts"][0]["cohort_id"]]
+        if observations.directory.get_next_export_path(name) not in paths:
+            yield f"graph {FINAL_SEARCH_ID} rests on last year's export of {name}"
 
 
 def _find_noisy_cohorts(observations: Observations, exports: Exports) -> set[str]:

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from checker.exports import Exports
 from checker.observations import Observations
-from fedcausal.api.site_messages import LedgerEntry
+from fedcausal.api.site_messages import Charge, LedgerEntry
 
 # From docs/stewards.md and docs/privacy.md: the highest default price of an export, and a lifetime's floors.
 _MAX_EXPORT_RHO = 0.125
@@ -36,7 +36,11 @@ def check_rounds(
             if charge.purpose == "size":
                 size_rho += charge.rho
                 continue
-            # No analyst of a run asks for a fit.
+            if charge.purpose == "fit" and observations.plan.has_next_year and entry.reservation:
+                # `checker.promises.fits` checks its rho.
+                _add_floor_share(exports, charge, entry.reservation.epoch, floor_shares, lifetime_shares)
+                continue
+            # No analyst of any other run asks for a fit.
             if charge.purpose in ("legacy", "fit") or entry.reservation is None:
                 yield f"site {site} paid for {charge.purpose} outside an export's reservation"
             if entry.reservation is None:
@@ -45,9 +49,7 @@ def check_rounds(
             if charge.purpose != "schedule" or not counts[charge.cohort_id, charge.purpose]:
                 counts[charge.cohort_id, charge.purpose] += 1
                 rhos[charge.cohort_id] += charge.rho
-            for group in exports.list_patient_groups(charge.cohort_id):
-                floor_shares[entry.reservation.epoch, group] += charge.floor_share
-                lifetime_shares[group] += charge.floor_share
+            _add_floor_share(exports, charge, entry.reservation.epoch, floor_shares, lifetime_shares)
     if size_rho > _MAX_SIZE_RHO:
         yield f"site {site} paid rho {size_rho} for the count that selects its calendar"
     for (cohort_id, purpose), count in counts.items():
@@ -63,6 +65,18 @@ def check_rounds(
     for group, share in lifetime_shares.items():
         if share > _LIFETIME_FLOOR_COUNT + _TOLERANCE:
             yield f"the {group} of site {site} used {share} noise floors in its lifetime"
+
+
+def _add_floor_share(
+    exports: Exports,
+    charge: Charge,
+    epoch: int,
+    epoch_shares: dict[tuple[int, str], float],
+    lifetime_shares: dict[str, float],
+) -> None:
+    for group in exports.list_patient_groups(charge.cohort_id):
+        epoch_shares[epoch, group] += charge.floor_share
+        lifetime_shares[group] += charge.floor_share
 
 
 def check_skipped_tests(observations: Observations) -> Iterator[str]:

@@ -10,7 +10,7 @@ from checker.observations import Observations
 from checker.plan import RunDirectory
 from checker.study import StudySize
 from checker.verdict import check_history, list_checks
-from tests.support import planted_rollbacks, planted_violations
+from tests.support import planted_fits, planted_rollbacks, planted_violations
 
 SIZE = StudySize(site_count=5, variable_count=8, row_count=150_000)
 
@@ -47,6 +47,7 @@ def test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported(
         )
     assert not is_reported(directory, history, "P11", "", planted_rollbacks.stop_cluster)
     assert not is_reported(directory, history, "P12", "", planted_rollbacks.restore_site)
+    assert not is_reported(directory, history, "P7", "", planted_fits.append_true_effect)
 
 
 def test_rollbacks_of_sites_and_all_replicas_keep_every_promise(tmp_path):
