@@ -1,7 +1,6 @@
 """A site that is upgraded while the cluster still has replicas without epochs."""
 
 import msgspec
-import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator import setup
@@ -14,7 +13,6 @@ from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table
 EARLIER_STATE_FORMAT_VERSION = 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica states its own entry format")
 def test_upgraded_replica_invites_no_offer_that_an_earlier_leader_would_truncate(tmp_path, monkeypatch):
     """Such a leader stores an offer without the fields of epochs, and its successor finds no approval."""
     receive_presence = PeerMonitor.receive_presence
@@ -32,6 +30,6 @@ def test_upgraded_replica_invites_no_offer_that_an_earlier_leader_would_truncate
     monkeypatch.setattr(PeerMonitor, "receive_presence", receive_earlier_presence)
     with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
         site = ScriptedSite(cluster.invite("site"), create_table(0))
-        content = site.send_message("GET", messages.LEDGER_PATH, None)
+        content = site.connection.send_request("GET", messages.LEDGER_PATH).content
         page = msgspec.msgpack.decode(content, type=messages.LedgerPage)
         assert page.entry_format_version < messages.ENTRY_FORMAT_VERSION
