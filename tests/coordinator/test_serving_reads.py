@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from fedcausal.api import endpoints as api
-from fedcausal.client import Client
+from fedcausal.client import Client, build_test_key
 from fedcausal.coordinator import readers
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import EffectRequest
@@ -81,14 +81,51 @@ def test_entity_tag_follows_the_graph_and_needs_a_token(cluster, graph, client):
     assert client.get_graph().search_id == client.list_edges().search_id == search_id
 
 
-def test_result_and_refusal_are_computed_once(graph, client, services, monkeypatch):
-    run_task, tasks = services._interactive_readers.run_task, []
+@pytest.fixture
+def tasks(services, monkeypatch):
+    """Those that have reached the readers."""
+    run_task, recorded_tasks = services._interactive_readers.run_task, []
 
     async def record_task(task, handle_call):
-        tasks.append(task)
+        recorded_tasks.append(task)
         return await run_task(task, handle_call)
 
     monkeypatch.setattr(services._interactive_readers, "run_task", record_task)
+    return recorded_tasks
+
+
+def test_tests_of_a_graph_stay_cached_while_others_are_decided(graph, client, tasks):
+    x, y, *given = graph.variables
+    version, old_key, new_key = graph.roster_version, build_test_key(x, y), build_test_key(x, y, given)
+    old_test, absent_test = (client.find_tests(version, [key])[0] for key in (old_key, new_key))
+    assert old_test is not None and absent_test is None
+    [new_test] = client.decide_tests(version, [new_key])
+    tasks.clear()
+    assert client.find_tests(version, [old_key]) == [old_test] and not tasks
+    assert client.find_tests(version, [new_key, old_key]) == [new_test, old_test]
+
+
+def test_official_graph_is_loaded_before_its_first_read(cluster, graph, client, services, monkeypatch):
+    monkeypatch.setattr("fedcausal.coordinator.services._PRELOAD_INTERVAL", 0.01)
+    assert not cluster.nodes["replica-1"].has_own_host()
+
+    async def preload_graph():
+        preloading = asyncio.create_task(services.preload_official_graph(lambda: True))
+        digest = next(services.store.state.iterate_official_searches()).publication.graph_digest
+        while not (digest in services._interactive_readers._parent.digests or preloading.done()):
+            await asyncio.sleep(0.01)
+        assert preloading.cancel()
+
+    async def refuse_call(call, attachment):
+        raise AssertionError(f"a loaded reader sent {call}")
+
+    cluster.run_coroutine(preload_graph())
+    monkeypatch.setattr(services, "handle_read_call", refuse_call)
+    for x, y in itertools.combinations(graph.variables, 2):
+        assert client.explain_pair(x, y).roster_version == graph.roster_version
+
+
+def test_result_and_refusal_are_computed_once(graph, client, tasks):
     x, y = graph.variables[:2]
     for _ in range(2):
         client.find_adjustment(x, y)
