@@ -16,6 +16,9 @@ class PositionSigner:
     def __init__(self, replica: KeyPair) -> None:
         # Most witnesses receive the same statements, so each is signed once.
         self._sign_statement = lru_cache(maxsize=16)(partial(sign_statement, replica))
+        # A position hashes every identity, so it is built once for each log entry.
+        self._position_key: object = None
+        self._signed_position = ""
 
     def build_headers(
         self, state: State, presented: LogPosition | None, study_names: Container[str] = (DEFAULT_STUDY,)
@@ -30,7 +33,9 @@ class PositionSigner:
             and (presented.index == count_entries(history) or not contains_position(history, presented))
         ):
             return {}
-        headers = {POSITION_HEADER: self._sign_statement(build_position(state))}
+        if (key := (history.generation, history.head_digest, state.clock)) != self._position_key:
+            self._position_key, self._signed_position = key, self._sign_statement(build_position(state))
+        headers = {POSITION_HEADER: self._signed_position}
         known_index = presented.index if presented else 0
         new_events = (event for event in history.recent_events if event.index > known_index)
         if events := tuple(
