@@ -79,8 +79,8 @@ def sample_rows(table: CohortTable, variable_names: Sequence[str]) -> list[Colum
 
     def sample_block(columns: list[Column]) -> list[Column]:
         row_count = len(columns[0])
-        indices = np.random.default_rng(0).permutation(row_count)[: math.ceil(share * row_count)]
-        return [column[indices] for column in columns]
+        indices = np.sort(np.random.default_rng(0).permutation(row_count)[: math.ceil(share * row_count)])
+        return [column.take(indices) for column in columns]
 
     samples = map_blocks(sample_block, table, DEFAULT_THREAD_COUNT, variable_names)
     return [np.concatenate(pieces) for pieces in zip(*samples, strict=True)]

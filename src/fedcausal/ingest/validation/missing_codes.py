@@ -244,6 +244,8 @@ def _describe_spikes(
         ],
         np.float32,
     )
+    if uses_declared_range and not len(declared):
+        return ""
     both = np.r_[column, earlier_column]
     others = both[np.isfinite(both) & ~np.isin(both, declared)]
     if not len(others):
@@ -256,12 +258,14 @@ def _describe_spikes(
         # A declared value between the others stays, since its removal would leave a gap.
         lowest, highest = others.min(), others.max()
     column, earlier_column = (part[(part >= lowest) & (part <= highest)] for part in (column, earlier_column))
-    both = np.r_[column, earlier_column]
-    values, indices = np.unique(_convert_to_site_unit(mapping, both), return_inverse=True)
-    declared_indices = set(np.unique(indices[np.isin(both, declared)]).tolist())
-    counts, earlier_counts = (
-        np.bincount(part, minlength=len(values)) for part in (indices[: len(column)], indices[len(column) :])
+    (distinct, own_counts), (earlier_distinct, own_earlier_counts) = (
+        np.unique(part, return_counts=True) for part in (column, earlier_column)
     )
+    both = np.r_[distinct, earlier_distinct]
+    values, indices = np.unique(_convert_to_site_unit(mapping, both), return_inverse=True)
+    declared_indices = set(indices[np.isin(both, declared)].tolist())
+    counts = np.bincount(indices[: len(distinct)], own_counts, len(values)).astype(np.intp)
+    earlier_counts = np.bincount(indices[len(distinct) :], own_earlier_counts, len(values)).astype(np.intp)
     spikes = find_codes(counts)
     if len(earlier_column):
         # A small addition has gaps by chance, also below a frequent value of the earlier records.

@@ -15,6 +15,8 @@ from fedcausal.numerics.compilation import compile_kernel
 # A total is at least this many times each value that it sums. By chance, hardly a value is, and matches too.
 _MIN_TOTAL_RATIO = 20
 _RELATIVE_TOLERANCE = 1e-4
+# Independent sums and maxima, so that their loop vectorizes.
+_LANE_COUNT = 256
 
 
 def check_totals(source: MappedSource, records: CohortTable) -> None:
@@ -52,19 +54,25 @@ def _summarize_columns(
     addresses: NDArray[np.intp], row_count: int, units: NDArray[np.float64], summaries: NDArray[np.float64]
 ) -> None:
     """Write each column's sum, and its two largest values or else 0, in the site's unit."""
-    values = np.empty(row_count)
+    totals, largests, second_largests = np.empty(_LANE_COUNT), np.empty(_LANE_COUNT), np.empty(_LANE_COUNT)
     for index in range(len(addresses)):
         column = numba.carray(convert_address(addresses[index, 0]), row_count, np.float32)
-        offset, scale = units[index, 0], units[index, 1]
-        # As a loop of its own, this vectorizes and has no branch on missing values.
-        for row in range(row_count):
-            value = (np.float64(column[row]) - offset) / scale
-            values[row] = value if value == value else 0.0
+        offset, factor = units[index, 0], 1 / units[index, 1]
+        for lane in range(_LANE_COUNT):
+            totals[lane] = largests[lane] = second_largests[lane] = 0.0
+        for start in range(0, row_count, _LANE_COUNT):
+            part = column[start : start + _LANE_COUNT]
+            for lane in range(len(part)):
+                value = (np.float64(part[lane]) - offset) * factor
+                value = value if value == value else 0.0
+                totals[lane] += value
+                second_largests[lane] = max(second_largests[lane], min(largests[lane], value))
+                largests[lane] = max(largests[lane], value)
         total = largest = second_largest = 0.0
-        for value in values:
-            total += value
-            if value > second_largest:
-                largest, second_largest = max(largest, value), min(largest, value)
+        for lane in range(_LANE_COUNT):
+            total += totals[lane]
+            second_largest = max(second_largest, second_largests[lane], min(largest, largests[lane]))
+            largest = max(largest, largests[lane])
         summaries[index, 0], summaries[index, 1], summaries[index, 2] = total, largest, second_largest
 
 
@@ -78,7 +86,10 @@ class _TotalFinder:
     def add_column(self, column: Column, total: float, largest: float, second_largest: float) -> None:
         """Totals are in the site's unit."""
         if largest > _MIN_TOTAL_RATIO * self._largest:
-            values = (column[~np.isnan(column)].astype(np.float64) - self.mapping.offset) / self.mapping.scale
+            values = (column.astype(np.float64) - self.mapping.offset) / self.mapping.scale
+            # No value far exceeds one that is this close to the largest.
+            values = values[: np.argmax(values > 2 * largest / _MIN_TOTAL_RATIO) + 1]
+            values = values[~np.isnan(values)]
             maxima = np.maximum.accumulate(np.r_[self._largest, values])[:-1]
             for index in np.flatnonzero((values > _MIN_TOTAL_RATIO * maxima) & (maxima > 0)).tolist():
                 self._candidates.append((values[index], self._sum + values[:index].sum()))
