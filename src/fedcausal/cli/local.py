@@ -285,26 +285,33 @@ def _run_study(
     effect_requests: Sequence["EffectRequest"] = (),
     where: str | None = None,
 ) -> None:
-    from fedcausal.evidence.explanation.explainer import check_variables
-    from fedcausal.graph.phrases import format_count
-    from fedcausal.simulation.faults import FaultInjector
-    from fedcausal.simulation.local_cluster import create_local_cluster
-    from fedcausal.simulation.local_search import LocalSearch
+    from fedcausal.simulation.forked_process import ForkServer
+    from fedcausal.simulation.node import build_node_environment
 
-    study, settings = _open_study(study_directory, settings, where)
-    for request in effect_requests:
-        check_variables(request.list_questions()[0].names, study.dictionary.names)
-    _check_outside_sites(study_directory, output_directory, cluster_directory)
-    create_output_directory(output_directory)
-    site_count_text = format_count(len(study.site_paths), "site")
-    print_line(f"Starting 3 coordinator replicas and {site_count_text}", stderr=True)
-    with (
-        create_local_cluster(study, seed, cluster_directory, thread_count=thread_count) as cluster,
-        cluster,
-        cluster.compile_kernels(),
-        ProgressDisplay() as display,
-        LocalSearch(cluster) as search,
-    ):
+    with contextlib.ExitStack() as stack:
+        # The sites' imports take as long as this process's, and the creation of the cluster.
+        fork_server = stack.enter_context(contextlib.closing(ForkServer(None, build_node_environment())))
+
+        from fedcausal.evidence.explanation.explainer import check_variables
+        from fedcausal.graph.phrases import format_count
+        from fedcausal.simulation.faults import FaultInjector
+        from fedcausal.simulation.local_cluster import create_local_cluster
+        from fedcausal.simulation.local_search import LocalSearch
+
+        study, settings = _open_study(study_directory, settings, where)
+        for request in effect_requests:
+            check_variables(request.list_questions()[0].names, study.dictionary.names)
+        _check_outside_sites(study_directory, output_directory, cluster_directory)
+        create_output_directory(output_directory)
+        site_count_text = format_count(len(study.site_paths), "site")
+        print_line(f"Starting 3 coordinator replicas and {site_count_text}", stderr=True)
+        cluster = stack.enter_context(
+            create_local_cluster(study, seed, cluster_directory, thread_count=thread_count)
+        )
+        cluster.fork_server = fork_server
+        stack.enter_context(cluster)
+        stack.enter_context(cluster.compile_kernels())
+        display, search = stack.enter_context(ProgressDisplay()), stack.enter_context(LocalSearch(cluster))
         faults = (
             contextlib.nullcontext()
             if fault_seed is None
@@ -315,6 +322,8 @@ def _run_study(
         with faults:
             status = search.wait_for_graph(display.show_status)
             _fit_effects(search, effect_requests)
+        if cluster_directory is None:
+            stack.enter_context(cluster.discard_sites())
         graph = search.download_results(output_directory, display.show_step)
     print_table(
         ["phase", "seconds"], ((name, f"{t:.2f}") for name, t in status.progress.phase_seconds.items())

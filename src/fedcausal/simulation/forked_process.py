@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 
 
@@ -56,10 +56,11 @@ class ForkedProcess:
 
 
 class ForkServer:
-    def __init__(self, log_path: Path, environment: Mapping[str, str]) -> None:
+    def __init__(self, log_path: Path | None, environment: Mapping[str, str]) -> None:
+        """Without `log_path`, an error of the server goes to this process's standard error."""
         self._requests, server_end = socket.socketpair()
         command = [sys.executable, "-P", "-m", "fedcausal.simulation.fork_server", str(server_end.fileno())]
-        with server_end, log_path.open("ab") as log:
+        with server_end, log_path.open("ab") if log_path else nullcontext() as log:
             self._process = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,

@@ -55,6 +55,8 @@ class LocalCluster:
         self._site_paths = study.site_paths if study else {}
         self._site_sizes = {name: _measure_size(path) for name, path in self._site_paths.items()}
         self.sites = self._create_sites(study, seed) if study else {}
+        # A caller can provide one that it has started earlier. The cluster closes it.
+        self.fork_server: ForkServer | None = None
 
     def __enter__(self) -> "LocalCluster":
         self._lock_file = open(self.directory / ".up.lock", "w")
@@ -64,25 +66,25 @@ class LocalCluster:
             self._lock_file.close()
             raise InputError(f"the cluster in {self.directory} is already running") from None
         _bypass_proxy()
-        self._fork_server = None
         try:
-            if self.sites:
-                self._fork_server = ForkServer(
+            if self.sites and not self.fork_server:
+                self.fork_server = ForkServer(
                     self.directory / "logs" / "fork-server.log", build_node_environment()
                 )
             for node in self.replicas.values():
                 node.start()
             # The largest sites take longest.
             for name in sorted(self.sites, key=lambda name: -self._site_sizes.get(name, 0)):
-                self.sites[name].start(self._fork_server)
+                self.sites[name].start(self.fork_server)
         except BaseException:
             self.__exit__()
             raise
         return self
 
     def __exit__(self, *exception: object) -> None:
-        if self._fork_server:
-            self._fork_server.close()
+        if self.fork_server:
+            self.fork_server.close()
+            self.fork_server = None
         # The kernel takes about 50 ms to free one process's memory.
         with ThreadPoolExecutor(len(self.nodes)) as pool:
             list(pool.map(Node.kill, self.nodes))
@@ -102,6 +104,18 @@ class LocalCluster:
             yield
         finally:
             node.kill()
+
+    @contextlib.contextmanager
+    def discard_sites(self) -> Iterator[None]:
+        """Kill the sites and remove their directories, in the background until the context ends."""
+
+        def discard_site(node: Node) -> None:
+            node.kill()
+            shutil.rmtree(node.directory, ignore_errors=True)
+
+        with ThreadPoolExecutor() as pool:
+            pool.map(discard_site, self.sites.values())
+            yield
 
     def get_credential_path(self, name: str = "analyst") -> Path:
         return self.directory / "credentials" / f"{name}.json"
