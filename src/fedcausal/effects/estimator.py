@@ -10,6 +10,7 @@ from fedcausal.effects.fit_records import Fit, select_fits
 from fedcausal.effects.models import Scope, find_scope
 from fedcausal.effects.moment_effects import MomentEstimator
 from fedcausal.effects.results import Effect, EffectQuestion, EffectRefusedError, is_numeric
+from fedcausal.effects.scales import Scale
 from fedcausal.effects.sensitivity import calibrate_effect
 from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.graph.pairs import isolate_name
@@ -17,8 +18,12 @@ from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerSource
 from fedcausal.protocol.plans import PlanSource
 from fedcausal.protocol.roster import Roster
+from fedcausal.queries.family.features import FeatureTable
+from fedcausal.runtime.forked_processes import ForkedMap
 
 MAX_CONTRAST_COUNT = 100
+# The variables of one task of a process.
+_BATCH_SIZE = 4
 
 
 class EffectEstimator:
@@ -37,12 +42,31 @@ class EffectEstimator:
         self.families = FamilyEstimator(self.consortium, cast(PlanSource, source))
         self.moments = MomentEstimator(self.consortium)
 
-    def load_answers(self) -> None:
-        """Read every answer that an estimate can need. Afterwards no method calls the source."""
-        for cohort in self.consortium.cohorts:
+    def load_inputs(self, process_count: int) -> None:
+        """Read every answer, and build each variable's scale and feature tables on several cores.
+
+        Afterwards no method calls the source, and no forked process builds its own copy of those.
+        """
+        cohorts, features = self.consortium.cohorts, self.families.list_features()
+        for cohort in cohorts:
             _ = cohort.tables, cohort.feature_maps
         self.moments.load_answers()
         self.families.load_answers()
+
+        def build_variables(names: Sequence[str]) -> tuple[dict[str, Scale], list[list[FeatureTable | None]]]:
+            self.moments.load_scales(names)
+            scales = {name: self.moments.scales[name] for name in names if name in self.moments.scales}
+            own = [item for item in features if item.variable in names]
+            return scales, [list(map(cohort.tables.get_table, own)) for cohort in cohorts]
+
+        names = self.consortium.dictionary.names
+        batches = [names[start : start + _BATCH_SIZE] for start in range(0, len(names), _BATCH_SIZE)]
+        with ForkedMap(build_variables, batches, process_count) as building:
+            for batch, (scales, tables) in zip(batches, building.collect_results(), strict=True):
+                self.moments.scales |= scales
+                own = [item for item in features if item.variable in batch]
+                for cohort, own_tables in zip(cohorts, tables, strict=True):
+                    cohort.tables.add_tables(zip(own, own_tables, strict=True))
 
     def estimate_effects(
         self, question: EffectQuestion, max_count: int = MAX_CONTRAST_COUNT, suggests_set: bool = True

@@ -36,6 +36,7 @@ from fedcausal.effects.results import Effect, is_ratio
 from fedcausal.protocol.family_queries import (
     Family,
     FamilyQuery,
+    Feature,
     Levels,
     Missing,
     Spline,
@@ -85,6 +86,10 @@ class FamilyEstimator:
             for cohort in self._consortium.cohorts:
                 if query_id in cohort.cohort.query_ids:
                     self._read_answer(cohort, query_id)
+
+    def list_features(self) -> list[Feature]:
+        families = (family for query in self._queries.values() for family in query.families)
+        return list(dict.fromkeys(feature for family in families for feature in family.features))
 
     def list_regressor_sets(self, outcome: str) -> list[frozenset[str]]:
         """Return the variables with a coefficient in each family of `outcome`. Later rounds are first."""

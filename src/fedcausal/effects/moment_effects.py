@@ -31,9 +31,7 @@ from fedcausal.effects.score_intervals import EffectCurve, compute_score_interva
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.features import scale_feature_map
-from fedcausal.runtime.forked_processes import ForkedMap
 
-_SCALE_BATCH_SIZE = 8
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
 _MAX_EXTRAPOLATED_SHARE = 0.4
@@ -61,7 +59,7 @@ class MomentEstimator:
     def __init__(self, consortium: Consortium) -> None:
         self._consortium = consortium
         self._table: MomentTable | None = None
-        self._scales: dict[str, Scale] = {}
+        self.scales: dict[str, Scale] = {}
 
     def estimate_effects(self, scope: Scope, max_count: int) -> list[Effect]:
         """Return the correlation, if the pair has one contrast, then each contrast's effect."""
@@ -73,7 +71,7 @@ class MomentEstimator:
         if not len(rows := np.flatnonzero(counts.all(axis=1) & is_selected)):
             return []
         self.load_scales(names)
-        scales = [select_cohorts(self._scales[name], rows) for name in names]
+        scales = [select_cohorts(self.scales[name], rows) for name in names]
         moments = table.read_moments(rows, variables, counts.max(axis=0).tolist(), scales)
         scales[EXPOSURE] = calibrate_distribution(moments, EXPOSURE, scales[EXPOSURE])
         moments, scales = restrict_to_pair(moments, scales)
@@ -96,24 +94,9 @@ class MomentEstimator:
             self._table = MomentTable(self._consortium.dictionary, [item.cohort for item in cohorts], answers)
         return self._table
 
-    def load_all_scales(self, process_count: int) -> None:
-        """Build them once, on several cores, for the processes that this one forks later."""
-
-        def build_scales(batch: Sequence[str]) -> dict[str, Scale]:
-            self.load_scales(batch)
-            return {name: self._scales[name] for name in batch if name in self._scales}
-
-        names = [name for name in self._consortium.dictionary.names if name not in self._scales]
-        batches = [
-            names[start : start + _SCALE_BATCH_SIZE] for start in range(0, len(names), _SCALE_BATCH_SIZE)
-        ]
-        with ForkedMap(build_scales, batches, process_count) as building:
-            for scales in building.collect_results():
-                self._scales |= scales
-
     def load_scales(self, names: Collection[str]) -> None:
         """One call for many variables is faster than the calls that `estimate_effects` would make."""
-        if not (new_names := set(names) - self._scales.keys()):
+        if not (new_names := set(names) - self.scales.keys()):
             return
         cohorts = self._consortium.cohorts
         columns: dict[str, list[CohortVariable | None]] = {name: [None] * len(cohorts) for name in new_names}
@@ -132,9 +115,7 @@ class MomentEstimator:
                     )
         for name, column in columns.items():
             if width := max((len(cohort.feature_map.slots) for cohort in column if cohort), default=0):
-                self._scales[name] = build_scale(
-                    self._consortium.dictionary.get_variable(name), column, width
-                )
+                self.scales[name] = build_scale(self._consortium.dictionary.get_variable(name), column, width)
 
     def _list_contrasts(
         self, regression: Regression, exposure: str, outcome: str, scales: list[Scale], max_count: int

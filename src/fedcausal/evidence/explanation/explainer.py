@@ -121,8 +121,7 @@ class PairExplainer:
         _ = self._adjustment_finder
         if self._inspector and self._estimator and self._estimator.consortium.cohorts:
             _ = self._inspector.load_engine().summary, self._inspector.has_families
-            self._estimator.load_answers()
-            self._estimator.moments.load_all_scales(process_count)
+            self._estimator.load_inputs(process_count)
 
     def predict_outcome(self, edge: Edge) -> str:
         """Return the end whose regression will probably give the edge's effects."""

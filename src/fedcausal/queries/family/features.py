@@ -5,7 +5,7 @@ the code to an integer of magnitude at most `MAX_INTEGER`.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import accumulate, compress, pairwise
@@ -136,6 +136,10 @@ class FeatureTables:
                 table = replace(table, jump=table.jump * factor, copy_factor=factor)
             self._tables[feature] = table
         return self._tables[feature]
+
+    def add_tables(self, tables: Iterable[tuple[Feature, FeatureTable | None]]) -> None:
+        """Keep results of `get_table` from another process."""
+        self._tables.update(tables)
 
     def get_grid(self, name: str) -> Grid | None:
         marginal = self.marginals[name]
