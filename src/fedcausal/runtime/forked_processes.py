@@ -57,15 +57,18 @@ class ForkedMap(Generic[ItemT, ResultT]):
         process_count: int,
         stall_timeout: float = 60.0,
     ) -> None:
-        """After `stall_timeout` seconds without a result, the children count as stopped or deadlocked."""
+        """With a `process_count` under 2, the caller computes every item.
+
+        After `stall_timeout` seconds without a result, the children count as stopped or deadlocked.
+        """
         self._function, self._items, self._stall_timeout = function, items, stall_timeout
-        self._process_count = min(process_count, len(items))
+        self._process_count = min(process_count, len(items)) if process_count > 1 else 0
         self._result_files: dict[BaseProcess, IO[bytes]] = {}
         self._stack = ExitStack()
 
     def __enter__(self) -> Self:
         # The system libraries of macOS are not safe after a fork.
-        if self._process_count > 1 and sys.platform == "linux":
+        if self._process_count and sys.platform == "linux":
             # OSError means that the machine is out of processes, memory or disk space.
             with suppress(OSError), warnings.catch_warnings():
                 warnings.filterwarnings("ignore", ".*multi-threaded, use of fork", DeprecationWarning)

@@ -21,6 +21,13 @@ from fedcausal.runtime.forked_processes import ForkedMap
 
 # A smaller study derives a round faster than a process loads its kernels.
 _MIN_FORKED_VARIABLE_COUNT = 100
+_MIN_FORKED_CORE_COUNT = 4
+
+
+def should_fork_checks(roster: Roster) -> bool:
+    """A check has no timeout, so a child must not inherit a lock that another thread holds."""
+    is_large = len(roster.dictionary.names) >= _MIN_FORKED_VARIABLE_COUNT
+    return is_large and count_usable_cores() >= _MIN_FORKED_CORE_COUNT and threading.active_count() == 1
 
 
 @contextmanager
@@ -66,10 +73,7 @@ def start_plan_check(
     earlier_rounds = [item for item in roster.plan_rounds.values() if not item.is_derivable]
     if earlier_rounds:
         summary = describe_plan_release(earlier_rounds[0])
-    is_large = len(roster.dictionary.names) >= _MIN_FORKED_VARIABLE_COUNT
-    # A round has no time limit, so a child must not inherit a lock that another thread holds.
-    should_fork = is_large and threading.active_count() == 1
-    process_count = min(count_usable_cores() // 2, PLAN_ROUND_COUNT) if should_fork else 1
+    process_count = PLAN_ROUND_COUNT if should_fork_checks(roster) else 1
     with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
         yield lambda: build_check(
             "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)

@@ -1,5 +1,6 @@
 """`fedcausal verify`: from the sites' signatures, through the plan and every test, to the published graph."""
 
+import math
 import re
 import time
 from collections import Counter
@@ -26,7 +27,7 @@ from fedcausal.evidence.verification.checks import MAX_LISTED_PROBLEM_COUNT, Che
 from fedcausal.evidence.verification.citations import check_citations
 from fedcausal.evidence.verification.explanation_checks import check_explanations
 from fedcausal.evidence.verification.fit_checks import check_fits
-from fedcausal.evidence.verification.plan_checks import start_plan_check
+from fedcausal.evidence.verification.plan_checks import should_fork_checks, start_plan_check
 from fedcausal.evidence.verification.recomputation import check_tests
 from fedcausal.evidence.verification.signature_checks import (
     check_cohorts,
@@ -47,6 +48,7 @@ from fedcausal.protocol.graph_document import GraphDocument, encode_graph
 from fedcausal.protocol.plans import is_complete
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
+from fedcausal.runtime.forked_processes import ForkedMap
 
 _MEMBER_NAME = re.compile(
     r"(graph|roster|settings|keys)\.json|(answers|plans|tests)/[0-9]+\.msgpack|fits/[0-9]+\.json"
@@ -165,6 +167,9 @@ class _Verifier:
         self.keys = bundle.read_json(layout.KEYS_NAME, list[CohortKey])
         self._segments = [bundle.read_member(name) for name in bundle.list_members(layout.TEST_PREFIX)]
         self._contents = bundle.read_plan_contents()
+        # A forked check must not read the bundle, because it would share the file's offset.
+        has_explanations = layout.EXPLANATIONS_NAME in bundle.manifest.digests
+        self._explanations = bundle.read_member(layout.EXPLANATIONS_NAME) if has_explanations else None
         self._withheld_sites = bundle.manifest.withheld_sites
         self._concealment = Concealment(self._roster, self._withheld_sites)
         # Why the search cannot be repeated.
@@ -205,28 +210,37 @@ class _Verifier:
             # The method's code relies on a well-formed roster.
             return
         yield _run_step("signatures", self._check_signatures)
-        steps: dict[str, Callable[[], Check]] = {"tests": self._check_tests}
+        steps: dict[str, Callable[[], Check]] = {}
         if self._limits:
             steps["citations"] = lambda: check_citations(self._graph, self._inspector, self._concealment)
         steps["replay"] = self._check_replay
         if self._bundle.list_members(layout.FIT_PREFIX):
             steps["fits"] = self._check_fits
+        process_count = 2 if not self._limits and should_fork_checks(self._roster) else 1
         with ExitStack() as stack:
+            # Both fork, so they start before the other steps have threads.
             if is_recomputable(self._roster):
-                # It forks, so it starts before the other steps have threads.
                 plan_check = start_plan_check(
                     self._roster, self._bodies, self._contents, self._withheld_sites, self._engines
                 )
                 self._wait_for_plan = stack.enter_context(plan_check)
-            checks = [_run_step(name, step) for name, step in steps.items()]
-            # Explanations rely on a well-formed graph.
-            if layout.EXPLANATIONS_NAME in self._bundle.manifest.digests and all(
-                c.outcome != "failed" for c in checks
-            ):
-                checks.append(_run_step("explanations", self._check_explanations))
+            with ForkedMap(self._recompute_results, [True], process_count, math.inf) as recomputing:
+                checks = [_run_step(name, step) for name, step in steps.items()]
+                # Explanations rely on a well-formed graph.
+                if all(check.outcome != "failed" for check in checks):
+                    [(test_check, *later_checks)] = recomputing.collect_results()
+                else:
+                    test_check, *later_checks = self._recompute_results(has_valid_graph=False)
             if is_recomputable(self._roster):
                 yield _run_step("plan", self._check_plan)
-        yield from checks
+        yield from (test_check, *checks, *later_checks)
+
+    def _recompute_results(self, has_valid_graph: bool) -> list[Check]:
+        """Return the check of the tests, and that of the explanations if all that they rely on is valid."""
+        checks = [_run_step("tests", self._check_tests)]
+        if has_valid_graph and checks[0].outcome != "failed" and self._explanations is not None:
+            checks.append(_run_step("explanations", self._check_explanations))
+        return checks
 
     def check_graph_copy(self, path: Path) -> Check:
         is_same = path.read_bytes() == self._bundle.read_member(layout.GRAPH_NAME)
@@ -324,7 +338,7 @@ class _Verifier:
                 "skipped",
                 "they are the cluster's word: only their own release recomputes them",
             )
-        published = decode_explanations(self._bundle.read_member(layout.EXPLANATIONS_NAME))
+        published = decode_explanations(self._explanations or b"")
         return check_explanations(published, self._graph, self._roster, self._inspector, self._withheld_sites)
 
     def _check_tests(self) -> Check:
