@@ -29,7 +29,12 @@ from fedcausal.simulation.synthetic.scenarios import get_scenario
 from fedcausal.simulation.synthetic.study import write_study
 from fedcausal.simulation.synthetic.truth import build_truth
 
-PEERS = ("tetrad_port", "causal_learn")
+# Each peer's script and its options.
+PEERS = {
+    "tetrad_pc": ("run_tetrad_port.py", "--algorithm=pc"),
+    "tetrad_boss": ("run_tetrad_port.py", "--algorithm=boss"),
+    "causal_learn": ("run_causal_learn.py",),
+}
 
 
 class Result(NamedTuple):
@@ -67,9 +72,10 @@ def run_fedcausal(study_directory):
 
 def install_peer(name):
     """Return the command that runs the peer in its own environment, without uv's start."""
-    script = Path(__file__).with_name(f"run_{name}.py")
+    script_name, *options = PEERS[name]
+    script = Path(__file__).with_name(script_name)
     run_process("uv", "sync", "--compile-bytecode", "--script", script)
-    return run_process("uv", "python", "find", "--script", script)[0], script
+    return run_process("uv", "python", "find", "--script", script)[0], script, *options
 
 
 def run_peer(command, study_directory):
@@ -95,7 +101,7 @@ def main():
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--core", type=int, default=max(os.sched_getaffinity(0)), help="the CPU to run on")
-    parser.add_argument("--peers", nargs="*", choices=PEERS, default=PEERS)
+    parser.add_argument("--peers", nargs="*", choices=PEERS, default=list(PEERS))
     options = parser.parse_args()
     model = generate_model(get_scenario("linear_gaussian", variable_count=options.variables), options.seed)
     truth = build_truth(model)
