@@ -78,6 +78,8 @@ class ReaderPool:
         # By the size of the largest child.
         self._affordable_child_count = 1
         self._parent = _Reader()
+        # Of the latest read that the parent had loaded. A child shares what is loaded for it before the fork.
+        self._shared_graph: messages.GraphReference | None = None
         self._children: list[_Reader] = []
         self._waiters: deque[_Waiter] = deque()
         self._forking: asyncio.Task[None] | None = None
@@ -101,8 +103,10 @@ class ReaderPool:
             raise OverloadedError(f"{count} reads wait for this replica's reader processes")
         digests = _list_read_digests(task)
         digest = next(iter(digests), "")
+        if digest in self._parent.digests:
+            self._shared_graph = getattr(task, "graph", self._shared_graph)
         if (reader := self._take_idle_reader(digest)) is None:
-            self._start_fork(task, digest, handle_call)
+            self._start_fork(digest, handle_call)
             reader = await self._wait_for_reader(digest)
         if reader.worker:
             try:
@@ -176,7 +180,7 @@ class ReaderPool:
             self._children.remove(child)
             child.worker.stop()
 
-    def _start_fork(self, task: messages.Task, digest: str, handle_call: CallHandler) -> None:
+    def _start_fork(self, digest: str, handle_call: CallHandler) -> None:
         """Called for a read that has to wait. At the limit, a child without its graph is replaced."""
         if digest not in self._parent.digests or not self._waiters or self._forking:
             return
@@ -184,12 +188,16 @@ class ReaderPool:
             if (idle_child := next((child for child in self._children if child.is_idle), None)) is None:
                 return
             self._stop_child(idle_child)
-        self._forking = asyncio.create_task(self._add_child(getattr(task, "graph", None), handle_call))
+        self._forking = asyncio.create_task(self._add_child(handle_call))
 
-    async def _add_child(self, graph: messages.GraphReference | None, handle_call: CallHandler) -> None:
+    async def _add_child(self, handle_call: CallHandler) -> None:
         async def run_fork_task(socket_path: str) -> bytes:
             await self._wait_for_parent()
             child.digests = dict(self._parent.digests)
+            # A graph that was deleted cannot be loaded, so a failed attempt is not repeated with it.
+            graph, self._shared_graph = self._shared_graph, None
+            if graph and graph.digest not in child.digests:
+                graph = None
             return await self._run_on_parent(messages.ForkReader(socket_path, graph), handle_call)
 
         child = _Reader(is_idle=False)
