@@ -10,6 +10,8 @@ from numba.extending import intrinsic
 from fedcausal.numerics.kernels import compile_cached
 
 compile_kernel = compile_cached(error_model="numpy")
+# For a kernel that takes some microseconds. It keeps the interpreter lock, which takes longer to get back.
+compile_short_kernel = compile_cached(error_model="numpy", nogil=False)
 # For a large subroutine with one caller, whose callees would otherwise be optimized once more.
 compile_inline = njit(inline="always")
 

@@ -28,7 +28,7 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
     """
 
     def compile_function(function: Callable[..., Any]) -> Any:
-        kernel = numba.njit(nogil=True, no_cfunc_wrapper=True, **options)(function)
+        kernel = numba.njit(no_cfunc_wrapper=True, **({"nogil": True} | options))(function)
         path, compile_with_numba = Path(inspect.getfile(function)).absolute(), kernel.compile
         # Hashed on import, because an upgrade may replace the files before the kernel's first call.
         source_hash = hash_sources(path, function.__module__)

@@ -10,7 +10,7 @@ from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import compile_shared_subroutine
+from fedcausal.numerics.compilation import compile_shared_subroutine, count_bits
 from fedcausal.numerics.simd import (
     REGISTER_LANE_COUNT,
     allocate_aligned,
@@ -63,8 +63,8 @@ def allocate_tile(column_count: int) -> Tile:
     return allocate_aligned((column_count + SEGMENT_WIDTH, COLUMN_STRIDE), np.int16)
 
 
-def allocate_selection() -> Selection:
-    return Selection(np.zeros(COLUMN_STRIDE, np.uint16), np.zeros(TILE_ROW_COUNT // 8, np.uint16))
+def allocate_selection(row_count: int = TILE_ROW_COUNT) -> Selection:
+    return Selection(np.zeros(row_count + _GROUP_ROW_COUNT, np.uint16), np.zeros(row_count // 8, np.uint16))
 
 
 def build_lookups(
@@ -172,12 +172,51 @@ def _append_rows(typing_context: Any, indices: Any, rows: Any, byte: Any, first_
 
 @compile_shared_subroutine
 def select_rows(bitmap: NDArray[np.uint8], selection: Selection) -> None:
-    """Select the rows whose bit is set in the first TILE_ROW_COUNT bits of `bitmap`."""
+    """Select the rows whose bit is set."""
     count = 0
-    for index in range(TILE_ROW_COUNT // 8):
+    for index in range(len(bitmap)):
         selection.counts[index] = count
         _append_rows(_SET_BIT_INDICES, selection.rows, bitmap[index], 8 * index, count)
         count += _SET_BIT_COUNTS[bitmap[index]]
+
+
+@intrinsic
+def _compare_codes(typing_context: Any, codes: Any, start: Any, code: Any) -> Any:
+    """Return a uint64 whose bit i says whether `codes[start + i]` equals `code`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        values = _load_vector(
+            builder, get_array_data(context, builder, signature, arguments, 0), arguments[1], 64
+        )
+        return builder.bitcast(
+            builder.icmp_unsigned("==", values, broadcast_value(builder, arguments[2], 64)), _INT64
+        )
+
+    return types.uint64(codes, types.int64, types.uint16), generate_code
+
+
+@compile_shared_subroutine
+def find_code(codes: NDArray[np.uint16], code: int, bitmap: NDArray[np.uint64]) -> None:
+    """Set the bits of the rows that have `code`, and clear all others. `codes` must be contiguous."""
+    whole_count = len(codes) // 64
+    for index in range(whole_count):
+        bitmap[index] = _compare_codes(codes, 64 * index, code)
+    for index in range(whole_count, len(bitmap)):
+        bitmap[index] = 0
+    for row in range(64 * whole_count, len(codes)):
+        bitmap[whole_count] |= np.uint64(codes[row] == code) << np.uint64(row % 64)
+
+
+@compile_shared_subroutine
+def find_other_codes(codes: NDArray[np.uint16], code: int, bitmap: NDArray[np.uint64]) -> int:
+    """Set the bits of the rows that do not have `code`, and return their number. `bitmap` must just fit."""
+    find_code(codes, code, bitmap)
+    count = len(codes)
+    for index in range(len(bitmap)):
+        count -= count_bits(bitmap[index])
+        bitmap[index] = ~bitmap[index]
+    bitmap[-1] &= ~np.uint64(0) >> np.uint64(-len(codes) % 64)
+    return count
 
 
 @intrinsic

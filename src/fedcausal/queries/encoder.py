@@ -3,11 +3,13 @@
 from collections.abc import Iterator, Sequence
 from typing import Any
 
+import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable, Column
-from fedcausal.numerics.kernels import compile_cached
+from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable
+from fedcausal.numerics.columns import convert_address, list_addresses
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.marginal.answer import Grid
 
@@ -16,8 +18,8 @@ LOGARITHMIC_BIN_COUNT = 256
 _POSITIVE_EDGES = np.ldexp(1.0, 2 * np.arange(129) - 127)
 LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_EDGES[1:]])
 
-# One call for each column would spend more time passing the interpreter lock between threads than coding.
-_GROUP_SIZE = 16
+# With fewer columns in a call, 8 threads spend much of their time passing the interpreter lock.
+_GROUP_SIZE = 64
 # The memory of one group's values and codes, and of the group before it.
 GROUP_BYTES = 12 * _GROUP_SIZE * BLOCK_ROW_COUNT
 # A cell count of 0 selects logarithmic bins.
@@ -33,7 +35,7 @@ class BlockEncoder:
         self, table: CohortTable, variables: Sequence[Variable], grids: Sequence[Grid | None]
     ) -> None:
         self._table = table
-        self._variables = variables
+        self._names = [variable.name for variable in variables]
         self._grids = np.array(
             [
                 (grid.center, 1 / grid.scale, grid.cell_count, grid.separates_zero)
@@ -45,78 +47,44 @@ class BlockEncoder:
         )
         # The memory of one block's codes, and of the block before it.
         self.working_bytes = 4 * BLOCK_ROW_COUNT * len(variables)
-        is_discrete = np.array([variable.is_discrete for variable in variables], bool)
-        self._groups = [
-            indices[start : start + _GROUP_SIZE]
-            for indices in (np.flatnonzero(is_discrete), np.flatnonzero(~is_discrete))
-            for start in range(0, len(indices), _GROUP_SIZE)
-        ]
+        self._groups = [slice(start, start + _GROUP_SIZE) for start in range(0, len(variables), _GROUP_SIZE)]
 
     def encode_block(self, block_index: int) -> NDArray[np.uint16]:
         """Return one row of codes for each variable."""
-        codes = np.empty((len(self._variables), 0), np.uint16)
-        for indices in self._groups:
-            columns = self._read_group(block_index, indices)
+        codes = np.empty((len(self._names), 0), np.uint16)
+        for group in self._groups:
+            columns = self._table.read_block(block_index, self._names[group])
             if not codes.size:
-                codes = np.empty((len(self._variables), len(columns[0])), np.uint16)
-            self._encode_group(columns, indices, indices, codes)
+                codes = np.empty((len(self._names), len(columns[0])), np.uint16)
+            _encode_columns(list_addresses(columns), self._grids[group], codes[group])
         return codes
 
-    def encode_groups(self, block_index: int) -> Iterator[tuple[NDArray[np.intp], NDArray[np.uint16]]]:
-        """Yield a few variables' indices and codes at a time, in one buffer that stays in the CPU's cache."""
+    def encode_groups(self, block_index: int) -> Iterator[tuple[slice, NDArray[np.uint16]]]:
+        """Yield some variables' indices and codes at a time, in one buffer that stays in the CPU's cache."""
         buffer = np.empty(0, np.uint16)
-        for indices in self._groups:
-            columns = self._read_group(block_index, indices)
+        for group in self._groups:
+            columns = self._table.read_block(block_index, self._names[group])
             if not buffer.size:
-                buffer = np.empty((_GROUP_SIZE, len(columns[0])), np.uint16)
-            codes = buffer[: len(indices)]
-            self._encode_group(columns, indices, np.arange(len(indices)), codes)
-            yield indices, codes
+                buffer = np.empty((len(columns), len(columns[0])), np.uint16)
+            _encode_columns(list_addresses(columns), self._grids[group], buffer[: len(columns)])
+            yield group, buffer[: len(columns)]
 
-    def _read_group(self, block_index: int, indices: NDArray[np.intp]) -> tuple[Column, ...]:
-        columns = self._table.read_block(block_index, [self._variables[index].name for index in indices])
-        # A tuple of fixed length has one type, so each kernel is compiled once.
-        return tuple(columns + columns[:1] * (_GROUP_SIZE - len(columns)))
 
-    def _encode_group(
-        self,
-        columns: tuple[Column, ...],
-        indices: NDArray[np.intp],
-        code_rows: NDArray[np.intp],
-        codes: NDArray[np.uint16],
-    ) -> None:
-        if self._variables[indices[0]].is_discrete:
-            _copy_levels(columns, code_rows, codes)
+@compile_kernel
+def _encode_columns(addresses: NDArray[np.intp], grids: NDArray[np.void], codes: NDArray[np.uint16]) -> None:
+    for index in range(len(addresses)):
+        pointer, output = convert_address(addresses[index, 0]), codes[index]
+        if addresses[index, 1] == 1:
+            levels = numba.carray(pointer, len(output), np.uint8)
+            for row in range(len(levels)):
+                output[row] = levels[row]
+        elif grids[index].cell_count:
+            _encode_cells(numba.carray(pointer, len(output), np.float32), grids[index], output)
         else:
-            _encode_columns(columns, code_rows, self._grids[indices], codes)
+            _encode_magnitudes(numba.carray(pointer, len(output), np.uint32), output)
 
 
-@compile_cached()
-def _copy_levels(
-    columns: tuple[NDArray[np.uint8], ...], indices: NDArray[np.intp], codes: NDArray[np.uint16]
-) -> None:
-    for position in range(len(indices)):
-        levels, output = columns[position], codes[indices[position]]
-        for row in range(len(levels)):
-            output[row] = levels[row]
-
-
-@compile_cached()
-def _encode_columns(
-    columns: tuple[NDArray[np.float32], ...],
-    indices: NDArray[np.intp],
-    grids: NDArray[np.void],
-    codes: NDArray[np.uint16],
-) -> None:
-    for position in range(len(indices)):
-        grid, output = grids[position], codes[indices[position]]
-        if grid.cell_count:
-            _encode_cells(columns[position], grid, output)
-        else:
-            _encode_magnitudes(columns[position].view(np.uint32), output)
-
-
-@compile_cached(error_model="numpy")
+@compile_subroutine
 def _encode_cells(values: NDArray[np.float32], grid: Any, codes: NDArray[np.uint16]) -> None:
     center, inverse_scale, separates_zero = grid.center, grid.inverse_scale, grid.separates_zero
     half, limit = np.float32(grid.cell_count / 2), np.float32(1e4)
@@ -130,7 +98,7 @@ def _encode_cells(values: NDArray[np.float32], grid: Any, codes: NDArray[np.uint
         codes[index] = np.int32(position)
 
 
-@compile_cached()
+@compile_subroutine
 def _encode_magnitudes(bits: NDArray[np.uint32], codes: NDArray[np.uint16]) -> None:
     """Code float32 values, given as their bits, by sign and the upper seven bits of the exponent."""
     for index in range(len(bits)):

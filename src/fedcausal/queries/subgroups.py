@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
-from fedcausal.numerics.columns import replace_flagged
+from fedcausal.numerics.compilation import compile_short_kernel
 from fedcausal.protocol.dictionary import Dictionary
 
 # By variable: its selector, and for each level of the selector whether it is outside the subgroup.
@@ -62,19 +62,45 @@ class SubgroupTable:
         by_subgroup: dict[tuple[str, bytes], NDArray[np.uint8]] = {}
         for name, (selector, is_outside) in selectors.items():
             if (key := (selector, is_outside.tobytes())) not in by_subgroup:
-                by_code = np.full(MISSING_CODE + 1, UNKNOWN, np.uint8)
-                by_code[: len(is_outside)] = np.where(is_outside, OUTSIDE, INSIDE)
-                own = by_code.take(codes[selector])
+                own = _find_states(codes[selector], is_outside)
                 if selector in inherited:
-                    own = np.where(inherited[selector] == INSIDE, own, inherited[selector])
+                    _inherit_states(inherited[selector], own)
                 by_subgroup[key] = own
             states[name] = by_subgroup[key]
         return states
 
 
 def _remove_values(column: Column, states: NDArray[np.uint8]) -> Column:
-    """INSIDE is 0, so `states` flags the other records."""
-    result = np.array(column)
-    replace_flagged(result, states, np.uint8(MISSING_CODE) if column.itemsize == 1 else np.float32(np.nan))
+    result = _keep_inside(
+        column, states, np.uint8(MISSING_CODE) if column.itemsize == 1 else np.float32(np.nan)
+    )
     result.flags.writeable = False
     return result
+
+
+@compile_short_kernel
+def _keep_inside(column: Column, states: NDArray[np.uint8], missing_value: float) -> Column:
+    result = np.empty_like(column)
+    for row in range(len(column)):
+        value = column[row]
+        result[row] = value if states[row] == INSIDE else missing_value
+    return result
+
+
+@compile_short_kernel
+def _find_states(codes: NDArray[np.uint8], is_outside: NDArray[np.bool_]) -> NDArray[np.uint8]:
+    """A loop for each level vectorizes, and a lookup for each record does not."""
+    states = np.full(len(codes), UNKNOWN, np.uint8)
+    for level in range(len(is_outside)):
+        code, state = np.uint8(level), np.uint8(OUTSIDE if is_outside[level] else INSIDE)
+        for row in range(len(codes)):
+            earlier_state = states[row]
+            states[row] = state if codes[row] == code else earlier_state
+    return states
+
+
+@compile_short_kernel
+def _inherit_states(inherited: NDArray[np.uint8], states: NDArray[np.uint8]) -> None:
+    for row in range(len(states)):
+        own_state = states[row]
+        states[row] = own_state if inherited[row] == INSIDE else inherited[row]

@@ -25,6 +25,7 @@ Words = NDArray[np.uint32]
 _HEADER_SIZE = 8
 _MAX_DISTINCT_COUNT = 1 << 14
 _HASH_BITS = 15
+_BYTE_ONES = 0x0101010101010101
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 
 _pread = numba.types.ExternalFunction(
@@ -135,15 +136,26 @@ def _encode_codes(codes: Bytes) -> Bytes:
 
 @numba.njit
 def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> None:
-    # The casts keep the arithmetic in bytes, of which a vector holds the most.
-    mask, byte_offset = np.uint8((1 << bit_width) - 1), np.uint8(offset)
+    """Decode the 8 bytes of a word together. LLVM would give each byte a 64-bit lane of its own."""
+    mask, words, high_bits = (
+        (1 << bit_width) - 1,
+        packed.view(np.uint64),
+        np.uint64(_BYTE_ONES) << np.uint64(7),
+    )
+    masks, offsets = np.uint64(mask) * np.uint64(_BYTE_ONES), np.uint64(offset) * np.uint64(_BYTE_ONES)
     for plane_index in range(8 // bit_width):
-        plane = codes[plane_index * len(packed) : (plane_index + 1) * len(packed)]
-        # A product with this power of 2 has the plane in its upper byte. Variable shifts vectorize poorly.
-        factor = np.uint16(256 >> (plane_index * bit_width))
-        for index in range(len(plane)):
-            shifted = np.uint8(np.uint16(packed[index] * factor) >> np.uint16(8))
-            plane[index] = (shifted & mask) + byte_offset
+        plane, shift = (
+            codes[plane_index * len(packed) : (plane_index + 1) * len(packed)],
+            plane_index * bit_width,
+        )
+        plane_words = plane[: len(plane) // 8 * 8].view(np.uint64)
+        for index in range(len(plane_words)):
+            values = (words[index] >> np.uint64(shift)) & masks
+            # Without the high bits, no byte carries into the next.
+            sums = (values & ~high_bits) + (offsets & ~high_bits)
+            plane_words[index] = sums ^ ((values ^ offsets) & high_bits)
+        for index in range(8 * len(plane_words), len(plane)):
+            plane[index] = ((packed[index] >> shift) & mask) + offset
 
 
 @compile_shared_subroutine

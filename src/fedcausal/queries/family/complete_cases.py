@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine, count_bits
-from fedcausal.numerics.tiles import TILE_ROW_COUNT
+from fedcausal.numerics.tiles import TILE_ROW_COUNT, find_code
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.family.answer import get_triangle_indices
 from fedcausal.queries.family.features import OUTSIDE_CODE, UNKNOWN_CODE, FeatureTables
@@ -105,18 +105,22 @@ def _list_partial_sets(model: Model) -> tuple[list[tuple[str, ...]], NDArray[np.
 
 @compile_subroutine
 def _build_bitmaps(codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16], word_count: int) -> Bitmaps:
-    bitmaps = np.empty((2 * len(missing_codes), 8 * word_count), np.uint8)
-    flags = np.zeros(64 * word_count, np.uint8)
-    flag_words = flags.view(np.uint64)
-    for index in range(len(bitmaps)):
-        column, missing_code, target = codes[index // 2], missing_codes[index // 2], bitmaps[index]
-        code_limit = np.uint16(UNKNOWN_CODE if index % 2 else OUTSIDE_CODE)
-        for row in range(len(column)):
-            flags[row] = (column[row] != missing_code) & (column[row] < code_limit)
-        for byte in range(len(target)):
-            # The product gathers the lowest bits of eight bytes in its highest byte.
-            target[byte] = (flag_words[byte] * np.uint64(0x0102040810204080)) >> np.uint64(56)
-    return bitmaps.view(np.uint64)
+    bitmaps, found = (
+        np.empty((2 * len(missing_codes), word_count), np.uint64),
+        np.empty(word_count, np.uint64),
+    )
+    is_record = np.zeros(word_count, np.uint64)
+    for row in range(0, codes.shape[1], 64):
+        is_record[row // 64] = ~np.uint64(0) >> np.uint64(max(row + 64 - codes.shape[1], 0))
+    for index in range(len(missing_codes)):
+        has_value, is_known = bitmaps[2 * index], bitmaps[2 * index + 1]
+        find_code(codes[index], missing_codes[index], is_known)
+        find_code(codes[index], UNKNOWN_CODE, found)
+        find_code(codes[index], OUTSIDE_CODE, has_value)
+        for word in range(word_count):
+            is_known[word] = is_record[word] & ~(is_known[word] | found[word])
+            has_value[word] = is_known[word] & ~has_value[word]
+    return bitmaps
 
 
 @compile_kernel

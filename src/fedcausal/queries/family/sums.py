@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
-from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.compilation import compile_short_kernel
 from fedcausal.numerics.products import BLOCK_WIDTH, count_gram_sums, list_gram_indices
 from fedcausal.numerics.tiles import COPY_WIDTH, build_lookups
 from fedcausal.queries.encoder import BlockEncoder
@@ -90,7 +90,7 @@ def compute_exact_sums(
     return ExactSums(values, totals[len(totals) - cases.group_count :])
 
 
-@compile_kernel
+@compile_short_kernel
 def _mark_states(codes: NDArray[np.uint16], states: NDArray[np.uint8]) -> None:
     for row in range(len(codes)):
         code = np.uint16(UNKNOWN_CODE) if states[row] == UNKNOWN else codes[row]

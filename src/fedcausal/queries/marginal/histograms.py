@@ -13,7 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
+from fedcausal.numerics.compilation import compile_subroutine, count_bits
 from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.tiles import find_code
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
@@ -35,6 +37,7 @@ _LOGARITHMIC_SHARE = 0.3
 _FLOOR_RHO_SHARE = 1e-6
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
 _BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
+_FLAG_CODES = (0, 1, MISSING_CODE)
 
 
 class _Estimator:
@@ -223,12 +226,13 @@ def _count_values(
 ) -> NDArray[np.int64]:
     """Return each variable's next exact histogram, from one pass."""
     encoder = BlockEncoder(table, [item.variable for item in estimators], [item.grid for item in estimators])
+    is_binary = np.array([len(item.variable.levels) == 2 for item in estimators], np.bool_)
 
     def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
         counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
         for block_index in block_indices:
             for indices, codes in encoder.encode_groups(block_index):
-                _count_codes(codes, indices, counts)
+                _count_codes(codes, is_binary[indices], counts[indices])
         return counts
 
     return sum_over_blocks(table, count_blocks, thread_count, GROUP_BYTES)
@@ -266,11 +270,13 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
 
 
 @compile_cached()
-def _count_codes(codes: NDArray[np.uint16], indices: NDArray[np.intp], counts: NDArray[np.int64]) -> None:
-    """Add the histogram of each row of `codes` to the row of `counts` that `indices` gives."""
-    for position, variable in enumerate(indices):
+def _count_codes(codes: NDArray[np.uint16], is_binary: NDArray[np.bool_], counts: NDArray[np.int64]) -> None:
+    """Add the histogram of each row of `codes` to that row of `counts`."""
+    for variable in range(len(codes)):
+        if is_binary[variable] and _count_flags(codes[variable], counts[variable]):
+            continue
         # Eight sets of counters let consecutive increments of one bin overlap.
-        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[position]
+        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[variable]
         for group in range(len(row) // 8):
             for part in range(8):
                 partial_counts[part, row[8 * group + part]] += 1
@@ -279,3 +285,17 @@ def _count_codes(codes: NDArray[np.uint16], indices: NDArray[np.intp], counts: N
         for part in range(8):
             for code in range(_BIN_COUNT):
                 counts[variable, code] += partial_counts[part, code]
+
+
+@compile_subroutine
+def _count_flags(codes: NDArray[np.uint16], counts: NDArray[np.int64]) -> bool:
+    """Add the histogram by vector comparisons, and return True, if it has only 0, 1 and MISSING_CODE."""
+    words, own_counts = np.empty(-(-len(codes) // 64), np.uint64), np.zeros(len(_FLAG_CODES), np.int64)
+    for index, code in enumerate(_FLAG_CODES):
+        find_code(codes, code, words)
+        for word in words:
+            own_counts[index] += count_bits(word)
+    is_complete = own_counts.sum() == len(codes)
+    for index, code in enumerate(_FLAG_CODES):
+        counts[code] += own_counts[index] * is_complete
+    return is_complete

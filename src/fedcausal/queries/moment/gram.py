@@ -7,16 +7,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
-from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.numerics.products import add_gram, count_gram_sums, limit_row_count, list_gram_indices
 from fedcausal.numerics.simd import REGISTER_LANE_COUNT
 from fedcausal.numerics.tiles import (
     SEGMENT_WIDTH,
     Lookups,
+    Selection,
     Tile,
     allocate_tile,
     build_lookups,
+    find_other_codes,
     look_up_features,
+    select_rows,
 )
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.encoder import GROUP_BYTES, BlockEncoder
@@ -29,6 +32,8 @@ from fedcausal.queries.passes import sum_over_blocks
 
 # Above any squared norm. It is added to that of a record with a feature that is too large for `runs`.
 _LARGE_FEATURE_FLAG = 2**48
+# The squared norms of this many records stay in the CPU's cache.
+_NORM_ROW_COUNT = 4096
 
 
 class FeatureReader:
@@ -44,6 +49,8 @@ class FeatureReader:
         self._missing_codes = np.array(
             [grid.cell_count if grid else MISSING_CODE for grid in grids], np.uint16
         )
+        # Guesses that affect only the speed: a measurement is often missing, and a condition absent.
+        self._frequent_codes = np.array([grid.cell_count if grid else 0 for grid in grids], np.uint16)
         self._tables = tables = [feature_maps[index].table for index in used]
         self.feature_count = 1 + sum(map(len, tables))
         code_count = max((table.shape[1] for table in tables), default=1)
@@ -60,7 +67,9 @@ class FeatureReader:
             for block_index in block_indices:
                 squared_norms = np.full(1, FEATURE_UNIT**2)
                 for indices, codes in self._encoder.encode_groups(block_index):
-                    squared_norms = squared_norms + _sum_squared_norms(codes, self._squared_norms[indices])
+                    squared_norms = squared_norms + _sum_squared_norms(
+                        codes, self._squared_norms[indices], self._frequent_codes[indices]
+                    )
                 counts += count_squared_norms(squared_norms)
             return counts
 
@@ -94,7 +103,7 @@ class FeatureReader:
                 count_pairs(codes, self._missing_codes, pair_counts)
                 norms = np.zeros(codes.shape[1], np.int64)
                 if needs_norms:
-                    norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, flagged_norms)
+                    norms = FEATURE_UNIT**2 + _sum_squared_norms(codes, flagged_norms, self._frequent_codes)
                 if plan:
                     # The features of a scaled record are no lookups, so it needs the dense kernel.
                     is_dense = norms > bound.threshold
@@ -111,17 +120,35 @@ class FeatureReader:
         return sums[:-pair_count], sums[-pair_count:]
 
 
-@compile_cached()
-def _sum_squared_norms(codes: NDArray[np.uint16], squared_norms: NDArray[np.int64]) -> NDArray[np.int64]:
-    sums = np.zeros(codes.shape[1], np.int64)
-    for variable in range(len(codes)):
-        variable_codes, lookup = codes[variable], squared_norms[variable]
-        for row in range(len(sums)):
-            sums[row] += lookup[variable_codes[row]]
+@compile_kernel
+def _sum_squared_norms(
+    codes: NDArray[np.uint16], squared_norms: NDArray[np.int64], frequent_codes: NDArray[np.uint16]
+) -> NDArray[np.int64]:
+    """Where most records have a variable's entry of `frequent_codes`, visit only the others."""
+    sums, words = np.zeros(codes.shape[1], np.int64), np.empty(_NORM_ROW_COUNT // 64, np.uint64)
+    selection = Selection(np.zeros(_NORM_ROW_COUNT + 8, np.uint16), np.empty(_NORM_ROW_COUNT // 8, np.uint16))
+    for start in range(0, len(sums), _NORM_ROW_COUNT):
+        own_sums, common_sum = sums[start : start + _NORM_ROW_COUNT], 0
+        bitmap = words[: (len(own_sums) + 63) // 64]
+        for variable in range(len(codes)):
+            own_codes, lookup = codes[variable, start : start + _NORM_ROW_COUNT], squared_norms[variable]
+            other_count = find_other_codes(own_codes, frequent_codes[variable], bitmap)
+            if 2 * other_count > len(own_codes):
+                for row in range(len(own_codes)):
+                    own_sums[row] += lookup[own_codes[row]]
+                continue
+            select_rows(bitmap.view(np.uint8), selection)
+            common_norm = lookup[frequent_codes[variable]]
+            common_sum += common_norm
+            for position in range(other_count):
+                selected_row = selection.rows[position]
+                own_sums[selected_row] += lookup[own_codes[selected_row]] - common_norm
+        for row in range(len(own_sums)):
+            own_sums[row] += common_sum
     return sums
 
 
-@compile_cached(error_model="numpy")
+@compile_kernel
 def _add_block(
     codes: NDArray[np.uint16],
     squared_norms: NDArray[np.int64],

@@ -5,6 +5,7 @@ from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import count_bits
 from fedcausal.numerics.kernels import compile_cached
+from fedcausal.numerics.tiles import find_code
 
 
 @compile_cached()
@@ -13,16 +14,11 @@ def count_pairs(
 ) -> None:
     """Add to the packed triangle `counts` the number of records that have both variables."""
     variable_count, row_count = codes.shape
-    # One bit for each missing value. Bit k of word i is row k * word_count + i, which vectorizes.
-    word_count = -(-row_count // 64)
-    bits = np.zeros((variable_count, word_count), np.uint64)
+    bits = np.empty((variable_count, -(-row_count // 64)), np.uint64)
     missing_counts = np.zeros(variable_count, np.int64)
     for a in range(variable_count):
-        words, missing_code = bits[a], missing_codes[a]
-        for bit in range(64):
-            chunk = codes[a, bit * word_count : (bit + 1) * word_count]
-            for index in range(len(chunk)):
-                words[index] |= np.uint64(chunk[index] == missing_code) << np.uint64(bit)
+        words = bits[a]
+        find_code(codes[a], missing_codes[a], words)
         missing_counts[a] = _count_common_bits(words, words)
         for b in range(a + 1):
             common = _count_common_bits(words, bits[b]) if missing_counts[a] and missing_counts[b] else 0

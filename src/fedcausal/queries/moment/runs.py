@@ -25,6 +25,7 @@ from fedcausal.numerics.simd import (
     broadcast_value,
     shuffle_lanes,
 )
+from fedcausal.numerics.tiles import Selection, allocate_selection, find_other_codes, select_rows
 
 PANEL_WIDTH = 32
 RUN_LENGTH = 16
@@ -70,7 +71,9 @@ class Workspace(NamedTuple):
     # From the row of a variable's first column: its runs' differences, by (run pair, feature, 2).
     coefficients: NDArray[np.int16]
     run_pair_counts: NDArray[np.int64]
-    selected_rows: NDArray[np.uint16]
+    # The records of a chunk that do not have a variable's skipped code.
+    bitmap: NDArray[np.uint64]
+    selection: Selection
     # The number of records with each code, and each code's next index in `run_rows`.
     counters: NDArray[np.uint32]
     panel: NDArray[np.int16]
@@ -87,7 +90,8 @@ def allocate_workspace(program: RunProgram) -> Workspace:
         np.zeros((variable_count, run_count * RUN_LENGTH), np.uint16),
         np.zeros((column_count, run_count), np.int16),
         np.zeros(variable_count, np.int64),
-        np.zeros(CHUNK_ROW_COUNT + 1, np.uint16),
+        np.zeros(CHUNK_ROW_COUNT // 64, np.uint64),
+        allocate_selection(CHUNK_ROW_COUNT),
         np.zeros((2, code_count), np.uint32),
         allocate_aligned((CHUNK_ROW_COUNT + 1, PANEL_WIDTH), np.int16),
         allocate_aligned((run_count, PANEL_WIDTH), np.int16),
@@ -205,15 +209,15 @@ def _sort_rows(
     The partial sums may wrap. By the Cauchy-Schwarz inequality, a whole sum is at most the root of the
     largest sum of squared differences times the largest sum of squared features.
     """
-    counts, cursors, selected_rows = workspace.counters[0], workspace.counters[1], workspace.selected_rows
+    counts, cursors, selected_rows = workspace.counters[0], workspace.counters[1], workspace.selection.rows
+    bitmap = workspace.bitmap[: (row_count + 63) // 64]
     max_difference_sum = max_feature_sum = 0
     for index in range(len(program.variables)):
         variable, run_rows = program.variables[index], workspace.run_rows[index]
         column, width = codes[variable.code_row, start : start + row_count], variable.width
-        skipped_code, selected_count = np.uint16(variable.skipped_code), np.uint64(0)
-        for row in range(row_count):
-            selected_rows[selected_count] = row
-            selected_count += np.uint64(column[row] != skipped_code)
+        skipped_code = np.uint16(variable.skipped_code)
+        selected_count = np.uint64(find_other_codes(column, skipped_code, bitmap))
+        select_rows(bitmap.view(np.uint8), workspace.selection)
         for code in range(variable.code_count):
             counts[code] = 0
         for position in range(selected_count):
