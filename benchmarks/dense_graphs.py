@@ -2,6 +2,7 @@
 
 python -m benchmarks.dense_graphs [--variables 100 300] [--degrees 6 10 20] [--seeds 1] [--cache DIRECTORY]
                                   [--peers boss boss_fci] [--peer-timeout S] [--no-search]
+                                  [--held-shares 0.5 0.75]
 
 Each pair has an edge with equal probability. Weights are 0.15 to 0.6 noise standard deviations, of either
 sign and not screened for cancellation, and each variable is scaled to variance 1 before it acts on its
@@ -67,10 +68,14 @@ class LinearModel:
             self.weights[node] /= scale
         self.noise_scales, self.correlation = np.diag(loadings), loadings @ loadings.T
 
-    def create_tables(self, row_count, site_count):
-        return {
-            f"site{index}": LinearTable(self, index, row_count // site_count) for index in range(site_count)
-        }
+    def create_tables(self, row_count, site_count, held_shares=(1.0, 1.0)):
+        """Each site holds a random share of the variables, within the range `held_shares`."""
+        rng, names, tables = np.random.default_rng([self.seed, 9]), self.dictionary.names, {}
+        for index in range(site_count):
+            table = tables[f"site{index}"] = LinearTable(self, index, row_count // site_count)
+            held_names = rng.choice(names, round(len(names) * rng.uniform(*held_shares)), replace=False)
+            table.variable_names = tuple(sorted(held_names.tolist()))
+        return tables
 
     def compute_effects(self, pairs):
         """Return each pair's absolute population partial correlation, given its observed ancestors."""
@@ -143,6 +148,7 @@ def main():
     parser.add_argument("--sites", type=int, default=5)
     parser.add_argument("--latent-share", type=float, default=0.05)
     parser.add_argument("--latent-children", type=int, default=2)
+    parser.add_argument("--held-shares", type=float, nargs=2, default=[1.0, 1.0], help="of the variables")
     parser.add_argument("--peers", nargs="+", choices=("boss", "boss_fci"), default=[])
     parser.add_argument("--peer-timeout", type=float, default=400)
     parser.add_argument("--no-search", action="store_true", help="run only the peers")
@@ -150,7 +156,7 @@ def main():
     options = parser.parse_args()
     for variable_count, degree, seed in product(options.variables, options.degrees, options.seeds):
         model = LinearModel(variable_count, degree, seed, options.latent_share, options.latent_children)
-        tables = model.create_tables(options.rows, options.sites)
+        tables = model.create_tables(options.rows, options.sites, options.held_shares)
         truth = build_dag_truth(model.parents, model.names, tables, seed)
         indirect_pairs = {(edge.source, edge.target) for edge in truth.edges} - set(truth.dag_edges)
         effects = model.compute_effects(indirect_pairs)

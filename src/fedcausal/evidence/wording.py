@@ -74,11 +74,13 @@ _RULE_REASONS = {
 }
 
 _METHOD_PHRASES = {"moment": "", "row_level": "", "family": ", in a regression of the query plan"}
+_CROSS_SITE_PHRASE = ", and on other sites' correlations, because no site holds all its variables"
 
 _FLAG_SENTENCES = {
     "heterogeneous": "The size or sign of the effect differs between sites.",
     "site_specific": "One site shows a dependence that the others do not, so it does not count as an edge.",
     "borderline": "Without the privacy noise, the result could differ.",
+    "cross_site": "No site holds all variables of the test, so it assumes similar effects at all sites.",
     "guided": "There were too many conditioning sets to try, so only the most promising were tested.",
     "required": "The background knowledge, or the dictionary, requires this edge, whatever the tests show.",
     "concealed": "Its statistics are concealed, because they depend on a site that withholds its evidence.",
@@ -133,11 +135,12 @@ def describe_test(test: TestSummary, thresholds: Thresholds) -> str:
     comparison = f"{conclusion} the minimum effect of {thresholds.min_effect:g}"
     if test.log_p is None or test.record_count is None:
         return f"The dependence is {comparison}. It rests on {format_count(test.site_count, 'site')}."
+    method = _CROSS_SITE_PHRASE if "cross_site" in test.flags else _METHOD_PHRASES[test.key.method]
     return (
         f"The dependence has strength {test.effect:.3f} (interval {test.effect_lower:.3f} to "
         f"{test.effect_upper:.3f}), {comparison} ({format_p_value(test.log_p)}, before correcting for the "
         f"number of pairs). It rests on about {format_count(test.record_count, 'record')} at "
-        f"{format_count(test.site_count, 'site')}{_METHOD_PHRASES[test.key.method]}."
+        f"{format_count(test.site_count, 'site')}{method}."
     )
 
 

@@ -18,6 +18,7 @@ from fedcausal.independence.family.engine import FamilyEngine, LoadedRounds
 from fedcausal.independence.kernel.batch import BatchRunner
 from fedcausal.independence.moment.annotation import annotate_records
 from fedcausal.independence.moment.covariances import Covariances, Indices
+from fedcausal.independence.moment.cross_site import compute_cross_site_records
 from fedcausal.independence.moment.moments import (
     ABSENT,
     Moments,
@@ -32,7 +33,13 @@ from fedcausal.independence.moment.subgroup_tests import list_subgroups, restric
 from fedcausal.independence.moment.summary import Summary, build_summary
 from fedcausal.independence.notes import collect_notes
 from fedcausal.independence.omitted_sites import flag_underpowered_tests
-from fedcausal.independence.records import CANNOT_CONFIRM, RECORD_DTYPE, Records, compute_errors
+from fedcausal.independence.records import (
+    CANNOT_CONFIRM,
+    IS_CROSS_SITE,
+    RECORD_DTYPE,
+    Records,
+    compute_errors,
+)
 from fedcausal.independence.site_differences import (
     describe_site_differences,
     find_site_differences,
@@ -46,7 +53,7 @@ from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
-from fedcausal.protocol.tester import Method, TestBatch
+from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch
 from fedcausal.queries.profile.answer import Profile, decode_profiles
 from fedcausal.runtime.bounded_map import map_bounded
 from fedcausal.runtime.cores import count_usable_cores
@@ -176,10 +183,23 @@ class TestEngine:
             for rows, runner in self._assign_runners(batch):
                 records[rows] = runner.compute_records(batch.select_rows(rows))
             self._apply_derivations(batch, records)
+            rows = self._fill_unheld_records(batch, records)
             self._map_chunks(annotate_records, batch, records)
+            records["limitations"][rows] |= CANNOT_CONFIRM | IS_CROSS_SITE
             self._flag_contradicted_tests(batch, records)
         self._map_chunks(flag_underpowered_tests, batch, records)
         return records
+
+    def _fill_unheld_records(self, batch: TestBatch, records: Records) -> Indices:
+        """Return the rows that get a cross-site test. Its effect is not scaled to a subgroup."""
+        is_eligible = (records["site_count"] == 0) & (batch.restriction == NO_VARIABLE).all(axis=1)
+        for _, is_member in self._subgroups:
+            is_eligible &= ~(is_member[batch.x] | is_member[batch.y])
+        rows = np.flatnonzero(is_eligible)
+        records[rows] = compute_cross_site_records(
+            self.moments, self._runner.sites, self.slot_counts, batch.select_rows(rows)
+        )
+        return rows[records["site_count"][rows] > 0]
 
     def _map_chunks(
         self,

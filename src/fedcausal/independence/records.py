@@ -43,7 +43,7 @@ POOLED_DTYPE = np.dtype(
         ("x_position", "u1"),
         ("y_position", "u1"),
         ("is_negative", "u1"),
-        # A sum of CANNOT_CONFIRM and CANNOT_SEPARATE.
+        # A sum of CANNOT_CONFIRM, CANNOT_SEPARATE and IS_CROSS_SITE.
         ("limitations", "u1"),
     ]
 )
@@ -53,6 +53,8 @@ RECORD_DTYPE = np.dtype(FORMAT_1_DTYPE.descr + POOLED_DTYPE.descr)
 
 # The test's model could explain its effect, or could hide one.
 CANNOT_CONFIRM, CANNOT_SEPARATE = 1, 2
+# No cohort holds all of the test's variables, so it joins the correlations of several.
+IS_CROSS_SITE = 4
 
 COMPONENT_NAMES = ("common", "sign_free", "common_nonlinear", "sign_free_nonlinear")
 

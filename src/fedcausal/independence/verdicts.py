@@ -16,6 +16,7 @@ from fedcausal.independence.records import (
     CANNOT_CONFIRM,
     CANNOT_SEPARATE,
     COMPONENT_NAMES,
+    IS_CROSS_SITE,
     Records,
     compute_errors,
 )
@@ -117,6 +118,7 @@ class VerdictRule:
         is_discounted = (records["misfit"] == records["effect"]) & (records["effect"] > 0)
         flags = {
             "borderline": self.find_borderline(records),
+            "cross_site": records["limitations"] & IS_CROSS_SITE > 0,
             "heterogeneous": (outcomes.verdict == Verdict.DEPENDENT) & is_heterogeneous | is_discounted,
             "site_specific": outcomes.site_specific,
         }

@@ -47,7 +47,7 @@ class TestSummary(msgspec.Struct, frozen=True):
     record_count: float | None
     site_count: int
     heterogeneity: float | None
-    # Among "heterogeneous", "site_specific", "borderline" and "concealed".
+    # Among "heterogeneous", "site_specific", "borderline", "cross_site" and "concealed".
     flags: tuple[str, ...] = ()
 
 
@@ -74,7 +74,7 @@ class Edge(msgspec.Struct, frozen=True, omit_defaults=True):
     searched_depth: int = 0
     source_reason: MarkReason | None = None
     target_reason: MarkReason | None = None
-    # Among "heterogeneous", "borderline" and "required".
+    # Among "heterogeneous", "borderline", "cross_site" and "required".
     flags: tuple[str, ...] = ()
     # The share of replicates, in which each test gets a draw of its error, that give the pair an edge.
     # A replicate without a verdict counts half, or for an unresolved pair with its probability of an edge.

@@ -23,13 +23,10 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         return None
     # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
     limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
-    size = first.upper if first.key.regression is not None else abs(first.effect) + 2 * first.lack_of_fit
     notable_effect = compute_notable_effect(evidence.summary, *pair)
-    is_small = size < parameters.SMALL_SHARE * notable_effect
+    is_plausible = evidence.orders.edge_shares[pair] >= parameters.MIN_PLAUSIBLE_SHARE
     # An additive test shows nothing if the interactions of discrete causes could give its whole effect.
-    is_small |= evidence.tester.has_tables and abs(first.effect) < first.lack_of_fit
-    if is_small and evidence.orders.edge_shares[pair] < parameters.MIN_PLAUSIBLE_SHARE:
-        # Even a cancellation would hide no notable edge.
+    if evidence.tester.has_tables and abs(first.effect) < first.lack_of_fit and not is_plausible:
         limit = 1.0
     if evidence.tester.has_tables:
         # Discrete causes interact, which no sampled graph allows for.
@@ -44,10 +41,12 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         if test.key.pair != pair and test.key.given == first.key.given:
             # The same set cancels nothing. The reversed family has the better model.
             own_limit = 1.0
-        bound = (
-            abs(test.effect) + parameters.PRECISION_Z * test.error + parameters.BIAS_SHARE * test.lack_of_fit
-        )
-        if test.verdict == Verdict.INDEPENDENT and bound < min(own_limit * abs(first.effect), notable_effect):
+        remainder = abs(test.effect) + parameters.PRECISION_Z * test.error
+        bound = remainder + parameters.BIAS_SHARE * test.lack_of_fit
+        # Even a cancellation would hide no notable edge.
+        is_small = abs(first.effect) + 2 * remainder < parameters.MAX_SMALL_EFFECT * notable_effect
+        is_tight = bound < min(own_limit * abs(first.effect), notable_effect)
+        if test.verdict == Verdict.INDEPENDENT and (is_tight or (is_small and not is_plausible)):
             tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
 

@@ -1,5 +1,6 @@
 """The tests that a search has gathered for each pair."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -206,19 +207,19 @@ class Evidence:
             matches = [item for item in family_tests[pair] if item.key.given & changed == given & changed]
             if matches:
                 test = choose_test(test, min(matches, key=lambda item: len(item.key.given ^ given)))
-            if not _shows_dependence(test) and not self._are_inputs_excluded(test):
+            if not self._shows_dependence(test) and not self._are_inputs_excluded(test):
                 challenges[pair].append(test)
         for pair in (test.key.pair for test in joined):
             # The pooled matrix is additive, so it need not predict the separation that a table shows.
             for test in family_tests.get(pair, ()):
-                is_open = self.tester.is_table_test(test.key) and not _shows_dependence(test)
+                is_open = self.tester.is_table_test(test.key) and not self._shows_dependence(test)
                 if is_open and test not in challenges[pair]:
                     challenges[pair].append(test)
         for (y, x), tests in family_tests.items():
             # These families have the earlier variable as their response.
             if (x, y) in self.tests and self.tests[x, y].verdict != Verdict.INDEPENDENT:
                 for test in tests:
-                    if can_doubt(self.summary, self.tests[x, y], test) and not _shows_dependence(test):
+                    if can_doubt(self.summary, self.tests[x, y], test) and not self._shows_dependence(test):
                         challenges[x, y].append(test)
         return dict(challenges)
 
@@ -236,6 +237,19 @@ class Evidence:
             for pair, item in challenges.items()
             if item.chance < parameters.MAX_UNDISPUTED_CHANCE or not self._is_contradicted(item.test.key)
         }
+
+    def _shows_dependence(self, challenge: Test) -> bool:
+        """An edge needs a dependence given every set, so no z-score has to allow for their number (Berger,
+        Technometrics 1982). The deciding test has already allowed for the number of pairs.
+        """
+        if challenge.is_truncated or challenge.verdict == Verdict.DEPENDENT:
+            return not challenge.is_truncated
+        bias = parameters.CHALLENGE_BIAS_SHARE * challenge.lack_of_fit
+        is_likely = self.orders.edge_shares[challenge.key.pair] > 1 - parameters.MIN_LINK_SHARE
+        z_score = parameters.CHALLENGE_Z if is_likely else parameters.PARENT_Z
+        limit = z_score * math.sqrt(challenge.error**2 + bias**2)
+        excess = abs(challenge.effect) - max(self.tester.min_effect - parameters.MIN_EFFECT, 0)
+        return excess > max(limit, 2 * parameters.MIN_EFFECT) and not challenge.is_cross_site
 
     def _is_contradicted(self, key: TestKey) -> bool:
         return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(
@@ -267,14 +281,3 @@ class Evidence:
             and len(added) > (not self.summary.is_binary(x))
             and all(self.is_input_excluded(x, item, y) for item in added)
         )
-
-
-def _shows_dependence(test: Test) -> bool:
-    """Few challenges are tested, so they need a lower z-score than the pair's first test."""
-    if test.is_truncated:
-        return False
-    if test.key.regression is None and abs(test.effect) < parameters.CHALLENGE_BIAS_RATIO * test.lack_of_fit:
-        return False
-    return test.verdict == Verdict.DEPENDENT or (
-        test.verdict == Verdict.INCONCLUSIVE and test.net_z > parameters.PARENT_Z
-    )

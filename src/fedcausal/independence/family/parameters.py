@@ -41,9 +41,10 @@ IMPUTATION_RATIO = 1.5
 
 # Moment tests, whose lack of fit is a calibrated bound and not a measurement
 
-# The effect of a dependence is this many times that bound: given the parents, and given another set.
+# The effect of a dependence is this many times that bound.
 MOMENT_BIAS_RATIO = 3.0
-CHALLENGE_BIAS_RATIO = 1.5
+# The lack of fit of a cross-site test, as a share of the correlation that its set explains.
+CROSS_SITE_BIAS_SHARE = 0.05
 # Pairwise deletion may leave this share of the path through a conditioner, times its missing share.
 MOMENT_PATH_RATIO = 1.5
 # The share of the bound that a typical bias reaches.
@@ -59,7 +60,7 @@ CANDIDATE_Z = 2.5
 CANDIDATE_SHARE = 0.7
 # Its moment test's bias bound counts towards that z-score if it exceeds this share of a notable effect.
 CANDIDATE_BIAS_SHARE = 0.5
-# A variable becomes a parent, and an edge passes a challenge, from this z-score on.
+# A variable becomes a parent from this z-score on.
 PARENT_Z = 4.0
 # The terms of all families in the first round, and in the repair round. A term takes 0.5 ns for each row.
 TERM_BUDGETS = (8000, 5000)
@@ -92,6 +93,10 @@ SHIFT_TOLERANCE = 0.4
 MAX_SAMPLED_SET_COUNT = 6
 MAX_ALTERNATIVE_COUNT = 4
 MAX_CHALLENGE_COUNT = 2
+# An edge of nearly all sampled graphs passes a challenge from this z-score on, and any other from PARENT_Z.
+# The deviation includes this share of the lack of fit.
+CHALLENGE_Z = 2.75
+CHALLENGE_BIAS_SHARE = 0.33
 # A variable is no rival of an edge if its own bound lets it explain less than this share of the effect.
 MAX_RIVAL_SHARE = 0.8
 # A family repeats a moment test only if the pair's effect has this z-score at that test's precision.
@@ -102,8 +107,9 @@ MAX_REMAINING_SHARE = 0.15
 MAX_CANCELLATION = 0.06
 # A set with a smaller chance of a cancellation counts even if other separations and the order contradict it.
 MAX_UNDISPUTED_CHANCE = 0.001
-# Any share suffices if the bound given the parents is under this share of a notable effect.
-SMALL_SHARE = 0.8
+# For an edge that is not plausible, any share suffices if the effect given the parents, plus twice the effect
+# that the set allows, is under this many notable effects.
+MAX_SMALL_EFFECT = 1.25
 
 # A derived variable has an edge if its inputs' bounds given it are under this share of its effect. A smooth
 # effect of a flag's input leaves far more than the second share.

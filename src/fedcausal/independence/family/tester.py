@@ -16,7 +16,7 @@ from fedcausal.independence.family.verdicts import Test, TestKey, create_test
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_adjustments
 from fedcausal.independence.parameters import REPLICATE_COUNT
-from fedcausal.independence.records import Records, compute_errors
+from fedcausal.independence.records import IS_CROSS_SITE, Records, compute_errors
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.test_keys import MAX_GIVEN_COUNT
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch, Verdict, create_batch
@@ -182,6 +182,7 @@ class Tester:
             repeat(False, len(keys)),
             outcomes.site_specific.tolist(),
             (is_family & (x_positions > 0) & (x_positions < self._shape_stops[x])).tolist(),
+            (records["limitations"] & IS_CROSS_SITE > 0).tolist(),
         )
         tests = list(map(create_test, zip(*columns, strict=True)))
         for row in np.flatnonzero(is_untestable).tolist():

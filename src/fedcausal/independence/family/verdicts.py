@@ -48,6 +48,8 @@ class Test(NamedTuple):
     is_site_specific: bool = False
     # A family test's effect is that of a learned shape of x, which no moment test has.
     is_learned_shape: bool = False
+    # No site holds the pair with its set, so the test can only show independence.
+    is_cross_site: bool = False
 
     @property
     def net_z(self) -> float:
