@@ -16,6 +16,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
 | [boot-gate](boot-gate.md) | The boot gate |
 | [certificates](certificates.md) | Certificates and clocks |
+| [challenges](challenges.md) | When another set doubts an edge, and when it separates a pair |
 | [claims-and-noise](claims-and-noise.md) | What a graph may claim: marks, and the gap between `adjacent` and `separated` |
 | [clinical-benchmark](clinical-benchmark.md) | A clinical generator and a fixed scorer |
 | [clinical-effects](clinical-effects.md) | Signed effects in clinical units |
