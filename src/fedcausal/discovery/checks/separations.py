@@ -22,7 +22,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     if first.positions[0] and not evidence.summary.is_categorical(x):
         return None
     # The sets were searched for one that cancels, so the sampled graphs must supply most of the evidence.
-    limit = (1 - evidence.orders.edge_shares[pair]) ** 2 * parameters.MAX_REMAINING_SHARE
+    doubt = (1 - evidence.orders.edge_shares[pair]) ** 2
+    limit = doubt * parameters.MAX_REMAINING_SHARE
     notable_effect = compute_notable_effect(evidence.summary, *pair)
     is_plausible = evidence.orders.edge_shares[pair] >= parameters.MIN_PLAUSIBLE_SHARE
     # An additive test shows nothing if the interactions of discrete causes could give its whole effect.
@@ -44,9 +45,9 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         remainder = abs(test.effect) + parameters.PRECISION_Z * test.error
         bound = remainder + parameters.BIAS_SHARE * test.lack_of_fit
         # Even a cancellation would hide no notable edge.
-        is_small = abs(first.effect) + 2 * remainder < parameters.MAX_SMALL_EFFECT * notable_effect
+        is_small = abs(first.effect) + 2 * remainder < doubt * parameters.MAX_SMALL_EFFECT * notable_effect
         is_tight = bound < min(own_limit * abs(first.effect), notable_effect)
-        if test.verdict == Verdict.INDEPENDENT and (is_tight or (is_small and not is_plausible)):
+        if test.verdict == Verdict.INDEPENDENT and (is_tight or is_small):
             tests.append(test)
     return min(tests, key=lambda test: test.upper, default=None)
 

@@ -244,7 +244,7 @@ class Evidence:
         """
         if challenge.is_truncated or challenge.verdict == Verdict.DEPENDENT:
             return not challenge.is_truncated
-        bias = parameters.CHALLENGE_BIAS_SHARE * challenge.lack_of_fit
+        bias = parameters.BIAS_SHARE * challenge.lack_of_fit
         is_likely = self.orders.edge_shares[challenge.key.pair] > 1 - parameters.MIN_LINK_SHARE
         z_score = parameters.CHALLENGE_Z if is_likely else parameters.PARENT_Z
         limit = z_score * math.sqrt(challenge.error**2 + bias**2)

@@ -94,9 +94,8 @@ MAX_SAMPLED_SET_COUNT = 6
 MAX_ALTERNATIVE_COUNT = 4
 MAX_CHALLENGE_COUNT = 2
 # An edge of nearly all sampled graphs passes a challenge from this z-score on, and any other from PARENT_Z.
-# The deviation includes this share of the lack of fit.
+# The deviation includes BIAS_SHARE of the lack of fit.
 CHALLENGE_Z = 2.75
-CHALLENGE_BIAS_SHARE = 0.33
 # A variable is no rival of an edge if its own bound lets it explain less than this share of the effect.
 MAX_RIVAL_SHARE = 0.8
 # A family repeats a moment test only if the pair's effect has this z-score at that test's precision.
@@ -107,8 +106,8 @@ MAX_REMAINING_SHARE = 0.15
 MAX_CANCELLATION = 0.06
 # A set with a smaller chance of a cancellation counts even if other separations and the order contradict it.
 MAX_UNDISPUTED_CHANCE = 0.001
-# For an edge that is not plausible, any share suffices if the effect given the parents, plus twice the effect
-# that the set allows, is under this many notable effects.
+# Any share suffices if the effect given the parents, plus twice the effect that the set allows, is under this
+# many notable effects. The share of the sampled graphs reduces it like MAX_REMAINING_SHARE.
 MAX_SMALL_EFFECT = 1.25
 
 # A derived variable has an edge if its inputs' bounds given it are under this share of its effect. A smooth
