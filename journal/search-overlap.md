@@ -61,3 +61,18 @@ weak effect that reads as independence fits no graph. I had expected this to be 
 
 The search tries all, then each pair's separating test, and then drops these in turn, so the list is never empty. The true PAG of a few variables
 often has edges for long hidden paths, too weak for any test, so it is in only about half of the lists.
+
+## A test across sites
+
+With 15% latent variables, and 10 sites that each hold half to three quarters of 60 variables, F1 was 0.83 on five tuning seeds
+(`dense_graphs --variables 60 --degrees 5 --sites 10 --rows 3000000 --latent-share 0.15 --held-shares 0.5 0.75`). Of 350 false `unresolved` pairs, 238 had no independent test and
+were in under a tenth of the sampled graphs. The pooled matrix had found their separators, but no site held those.
+
+A moment test that no cohort holds now joins the correlations of the cohorts that hold each two of its variables. F1 rose to 0.93, with the same false edge and one more missed edge.
+
+| Choice | Reason |
+|---|---|
+| It can only show independence | Slopes that differ by site make an independent pair look dependent. They hide an edge only by a cancellation, which the rules for challenges allow for |
+| It does not read the repaired pooled matrix | That matrix depends on every site. A bundle conceals a moment test only if a withheld site holds two of its variables, and recomputes all others without that site |
+| Each correlation has its own variance between sites | One ratio for the study would be more stable, but would also depend on every site |
+| A batch averages only its own variables | With 200 sites few sets are unheld, and the whole matrix of 1,000 variables would take seconds |
