@@ -43,17 +43,13 @@ SITE_NAME = "largest"
 PART_BLOCK_COUNT = 8
 
 
-@cache
-def build_site(seed, variable_count, row_count, is_unrounded):
-    """Return a registry, and the name of its site with the most variables, which gets `row_count` rows."""
-    registry = Registry(seed, variable_count, 40, 1_000_000)
-    name, table = max(registry.tables.items(), key=lambda item: len(item[1].variable_names))
-    table.row_count, table.block_count = row_count, -(-row_count // BLOCK_ROW_COUNT)
+def remove_rounding(registry, table):
+    """Add 1% of noise to each measurement of `table`, so that nearly all its values are distinct."""
     measured = {item.name for item in registry.equations if item.family in ("normal", "lognormal")}
     read_rounded = table.read_block
 
     def read_unrounded(block_index, names):
-        rng = np.random.default_rng([seed, block_index])
+        rng = np.random.default_rng([registry.seed, block_index])
         return [
             column + column * rng.standard_normal(len(column), np.float32) / 100
             if name in measured
@@ -61,7 +57,17 @@ def build_site(seed, variable_count, row_count, is_unrounded):
             for name, column in zip(names, read_rounded(block_index, names), strict=True)
         ]
 
-    table.read_block = read_unrounded if is_unrounded else read_rounded
+    table.read_block = read_unrounded
+
+
+@cache
+def build_site(seed, variable_count, row_count, is_unrounded):
+    """Return a registry, and the name of its site with the most variables, which gets `row_count` rows."""
+    registry = Registry(seed, variable_count, 40, 1_000_000)
+    name, table = max(registry.tables.items(), key=lambda item: len(item[1].variable_names))
+    table.row_count, table.block_count = row_count, -(-row_count // BLOCK_ROW_COUNT)
+    if is_unrounded:
+        remove_rounding(registry, table)
     return registry, name
 
 

@@ -51,6 +51,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [fault-campaign-of-0.9.0](fault-campaign-of-0.9.0.md) | Fault campaign of 0.9.0 |
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
+| [full-size](full-size.md) | The first user's full size |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |

@@ -1,0 +1,1 @@
+"""A deployed search of a clinical consortium whose sites and replicas run on several machines."""
