@@ -115,7 +115,8 @@ def build_family(
         optional=tuple(
             names[item]
             for item in sorted((members | regression.tested) - regression.required)
-            if summary.observed_shares[[child, *regression.required], item].max() < 0.98
+            if summary.observed_shares[[child, *regression.required], item].max()
+            < parameters.MIN_COMPLETE_SHARE
         ),
         residual_deviation=round(float(np.clip(np.sqrt(variance), 0.2, 1)), 3),
         complete_share=round(complete_share, 3),
@@ -215,9 +216,10 @@ def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
     others = [regression.child, *regression.required]
     for variable in sorted((regression.members | regression.tested) - regression.required):
         own_counts = multiply(summary.is_held[:, variable], counts[:, others, others])
-        if (counts[:, others, variable].sum(axis=0) < 0.98 * own_counts).all():
+        if (counts[:, others, variable].sum(axis=0) < parameters.MIN_COMPLETE_SHARE * own_counts).all():
             is_equal = (
-                np.minimum(summary.observed_shares[variable], summary.observed_shares[:, variable]) > 0.98
+                np.minimum(summary.observed_shares[variable], summary.observed_shares[:, variable])
+                > parameters.MIN_COMPLETE_SHARE
             )
             masks[variable] = next((owner for owner in masks.values() if is_equal[owner]), variable)
     return masks

@@ -9,6 +9,7 @@ from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_shifts
+from fedcausal.protocol.family_queries import MAX_TERM_COUNT
 
 
 def plan_regressions(
@@ -19,8 +20,16 @@ def plan_regressions(
     A test needs the complete cases of only those members that lie on a notable path between its ends.
     A regressor's raw events depend on the censoring, which only the family of a rate allows for.
     """
+    # Each variable needs its first feature, and perhaps a mask.
+    term_counts = 1 + (summary.observed_shares[child] < parameters.MIN_COMPLETE_SHARE)
+
+    def has_room(tested: list[int]) -> bool:
+        return bool(term_counts[list(members.union(tested))].sum() <= MAX_TERM_COUNT)
+
     tests = {
-        x: test for x, test in tests.items() if summary.has_follow_up(child) or not summary.has_follow_up(x)
+        x: test
+        for x, test in tests.items()
+        if has_room([x]) and (summary.has_follow_up(child) or not summary.has_follow_up(x))
     }
     needs = {x: _select_required(summary, child, members - {x}, x, test) for x, test in sorted(tests.items())}
 
@@ -35,7 +44,7 @@ def plan_regressions(
     for x in sorted(needs, key=lambda variable: -len(needs[variable])):
         for index, (required, tested) in enumerate(groups):
             affected = [x] if needs[x] <= required else [x, *tested]
-            if all(has_power(variable, required | needs[x]) for variable in affected):
+            if has_room([x, *tested]) and all(has_power(item, required | needs[x]) for item in affected):
                 groups[index] = required | needs[x], [*tested, x]
                 break
         else:

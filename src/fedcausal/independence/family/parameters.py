@@ -78,6 +78,8 @@ MAX_OMITTED_Z = 0.7
 # A family test needs the complete cases of a conditioner if the paths through missing values exceed this
 # share of the effect.
 MAX_IMPUTED_SHARE = 0.12
+# A variable that fewer of a family's rows have is optional, or required.
+MIN_COMPLETE_SHARE = 0.98
 # A test shares a regression that keeps this share of the rows that it could have, or gives it this z-score.
 MIN_ROW_SHARE = 0.6
 SUFFICIENT_Z = 20.0
