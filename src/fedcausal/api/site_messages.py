@@ -33,7 +33,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.protocol.population import MAX_APPROVED_POPULATION_COUNT, Population
 from fedcausal.protocol.queries import Query
-from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort
 from fedcausal.transport.credentials import verify_signature
 
 LEADER_PATH = "/v1/site/leader"
@@ -232,6 +232,15 @@ class Offer(msgspec.Struct, frozen=True):
             return ()
         current = OfferedExport(self.cohorts, self.definitions, self.sealed_on)
         return (current, self.previous_export) if self.previous_export else (current,)
+
+    @property
+    def release_mismatch(self) -> str:
+        """Why only another release of the coordinator could use this offer, or the empty string."""
+        if self.answer_code_version != ANSWER_CODE_VERSION:
+            return describe_version_mismatch(self.answer_code_version, ANSWER_CODE_VERSION)
+        if self.status == "approved" and not self.exports:
+            return "the site made its offer before all replicas were upgraded, and has yet to repeat it"
+        return ""
 
     @property
     def cohorts_in_service(self) -> tuple[Cohort, ...]:

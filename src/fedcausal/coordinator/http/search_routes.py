@@ -24,7 +24,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.discovery.validation import check_settings
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Roster, WaitingRecords
+from fedcausal.protocol.roster import Roster, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.study_names import qualify_search_id
 
@@ -284,7 +284,7 @@ async def _classify_site(
         return "needs_recovery" if offer.recovery_reason else offer.status
     if site.public_key is None:
         return "unconfirmed"
-    if offer.answer_code_version != ANSWER_CODE_VERSION:
+    if offer.release_mismatch:
         return "other_release"
     if find_study_exclusion(name, offer, dictionary):
         return "other_study_file"

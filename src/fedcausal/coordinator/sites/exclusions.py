@@ -4,7 +4,6 @@ from fedcausal.api.site_messages import (
     MAX_REFUSAL_DETAIL_LENGTH,
     RECOVERY_DETAILS,
     Offer,
-    describe_version_mismatch,
 )
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.site_records import SiteState
@@ -12,7 +11,7 @@ from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.extraction import find_study_mismatch
 from fedcausal.protocol.population import SMALL_POPULATION_DETAIL
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, ExcludedSite, Roster, RosterSite
+from fedcausal.protocol.roster import ExcludedSite, Roster, RosterSite
 
 
 class SitesChangedError(Exception):
@@ -115,7 +114,6 @@ def find_offer_exclusion(name: str, site: SiteState, offer: Offer) -> ExcludedSi
     if site.public_key is None:
         detail = "the site has not confirmed its approval since its token was replaced"
         return ExcludedSite(name, "unconfirmed", detail)
-    if offer.answer_code_version != ANSWER_CODE_VERSION:
-        detail = describe_version_mismatch(offer.answer_code_version, ANSWER_CODE_VERSION)
-        return ExcludedSite(name, "other_release", detail)
+    if offer.release_mismatch:
+        return ExcludedSite(name, "other_release", offer.release_mismatch)
     return None

@@ -56,7 +56,6 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.protocol.queries import COUNT_QUERY_ID, compute_query_id
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION
 from fedcausal.replication.interface import MAX_SEGMENT_BYTES, NotLeaderError
 from fedcausal.transport.credentials import verify_signature
 
@@ -241,7 +240,7 @@ class SiteService:
         if site.offer is None or site.is_offer_unconfirmed:
             return True
         offer = await self._store.read_offer(site.offer.digest)
-        return offer.answer_code_version != ANSWER_CODE_VERSION or offer.recovery_reason == "missing_records"
+        return bool(offer.release_mismatch) or offer.recovery_reason == "missing_records"
 
     async def record_submission(self, site: str, submission: Submission) -> None:
         by_cohort: dict[str, list[ChargedAnswer]] = defaultdict(list)
