@@ -43,6 +43,7 @@ Profile = Literal[
     "restore",
     "upgrade",
     "upgrade_early_sites",
+    "upgrade_late_sites",
     "nightly",
     "lost_additions",
     "combined",
@@ -59,6 +60,7 @@ _SCENARIOS = {
     "restore": Scenarios.restore_backup,
     "upgrade": Scenarios.upgrade_nodes,
     "upgrade_early_sites": Scenarios.upgrade_sites_early,
+    "upgrade_late_sites": Scenarios.upgrade_sites_late,
     "nightly": Scenarios.add_nights,
     "lost_additions": Scenarios.lose_additions,
     "forced_removal": Scenarios.force_removal,
@@ -113,11 +115,11 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         stack.enter_context(mock.patch.dict(os.environ, no_proxy=",".join(hosts)))
         has_impairments = options.profile in _IMPAIRED_PROFILES
         earlier_python = options.earlier_python if options.profile.startswith("upgrade") else None
+        has_late_sites = options.profile == "upgrade_late_sites"
         is_combined = options.profile == "combined"
         has_nights = is_combined or options.profile in ("nightly", "lost_additions")
-        size = replace(
-            options.size, night_count=_NIGHT_COUNT * has_nights, has_next_year=options.profile == "new_year"
-        )
+        has_fits = has_late_sites or options.profile == "new_year"
+        size = replace(options.size, night_count=_NIGHT_COUNT * has_nights, has_next_year=has_fits)
         if has_site_deaths := options.profile == "site_deaths":
             size = replace(size, growing_site_count=GROWING_SITE_COUNT)
         plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
@@ -127,7 +129,7 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
         for name in [*plan.replica_urls, *plan.lifetime_rhos]:
-            supervisor.start_node(name)
+            supervisor.start_node(name, has_late_sites and name in plan.replica_urls)
         workload = Workload(
             directory, recorder, options.reader_count, None if has_site_deaths else SITE_TIMEOUT
         )
@@ -156,7 +158,7 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
             _interrupt_searches(workload, supervisor)
         elif has_site_deaths:
             SiteDeaths(supervisor, workload).run_steps()
-        elif plan.has_next_year:
+        elif options.profile == "new_year":
             NewYearScenario(supervisor, workload, options.duration).run_steps()
         elif options.profile == "rollbacks":
             workload.start_writers()

@@ -242,6 +242,14 @@ class Scenarios:
             self._wait_for_vote(name)
         supervisor.wait_and_recover(10.0)
 
+    def upgrade_sites_late(self) -> None:
+        """This release has derived the plan, and runs fits, for sites of one with the same answer version."""
+        self._supervisor.wait_and_recover(15.0)
+        for site in self._random.sample(sorted(self._plan.lifetime_rhos), len(self._plan.lifetime_rhos)):
+            self._supervisor.upgrade_node(site)
+            self._supervisor.wait_and_recover(self._random.uniform(0, 3))
+        self._supervisor.wait_and_recover(10.0)
+
     def _move_leadership(self, replica_ids: set[str]) -> None:
         def pause_other_leader() -> bool:
             if (leader := self._supervisor.find_leader()) and leader not in replica_ids:
