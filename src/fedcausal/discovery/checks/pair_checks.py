@@ -19,6 +19,7 @@ from fedcausal.discovery.checks.nonadditive import (
     check_untabulated_tests,
 )
 from fedcausal.discovery.checks.separations import find_separating_challenge
+from fedcausal.discovery.skeleton.edge_probabilities import find_probability_limit
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, TestKey
@@ -78,7 +79,8 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A test shows no dependence, but a notable edge is still too likely."""
-    for x, y in np.argwhere(evidence.edge_probabilities > parameters.MAX_EDGE_PROBABILITY).tolist():
+    limit = find_probability_limit(evidence.summary, evidence.test_columns, evidence.edge_probabilities)
+    for x, y in np.argwhere(evidence.edge_probabilities >= limit).tolist():
         test = evidence.tests[x, y]
         # Its inputs separate a derived variable without any measurement, so only the order can be wrong.
         is_exact = evidence.summary.is_fixed(y, test.key.given)

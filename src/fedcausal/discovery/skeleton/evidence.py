@@ -14,6 +14,7 @@ from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alter
 from fedcausal.discovery.skeleton.edge_probabilities import estimate_edge_probabilities
 from fedcausal.discovery.skeleton.hidden_effects import measure_hidden_effects
 from fedcausal.discovery.skeleton.measured_sets import find_measured_sets
+from fedcausal.discovery.skeleton.omitted_causes import list_omitted_cause_keys
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
@@ -195,7 +196,7 @@ class Evidence:
             )
         ]
         measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
-        keys = list(dict.fromkeys([*measured, *predicted]))
+        keys = list(dict.fromkeys([*measured, *predicted, *self._find_omitted_causes(joined)]))
         keys = [key for key in keys if not self._is_contradicted(key)]
         family_tests, challenges = defaultdict(list), defaultdict(list)
         for test in self._run_tests(self.challenge_keys):
@@ -250,6 +251,14 @@ class Evidence:
         limit = z_score * math.sqrt(challenge.error**2 + bias**2)
         excess = abs(challenge.effect) - max(self.tester.min_effect - parameters.MIN_EFFECT, 0)
         return excess > max(limit, 2 * parameters.MIN_EFFECT) and not challenge.is_cross_site
+
+    def _find_omitted_causes(self, joined: Sequence[Test]) -> list[TestKey]:
+        """The coverage checks handle a set that no site can test."""
+        edges = [test for test in joined if test.verdict == Verdict.DEPENDENT]
+        keys = list_omitted_cause_keys(
+            self.summary, self.orders, self.test_columns, self.neighbourhoods.is_linked, edges
+        )
+        return [test.key for test in self.tester.run_tests(list(keys)) if test.verdict != Verdict.UNTESTABLE]
 
     def _is_contradicted(self, key: TestKey) -> bool:
         return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(
