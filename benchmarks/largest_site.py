@@ -135,6 +135,10 @@ def time_site(study, directory, should_evict):
     cohort_id = members[0].cohorts[0].cohort_id
     for query in list(SUMMARY_QUERIES.values())[1:]:
         time_answer(sites, cohort_id, query, type(query).__name__)
+    record_count = members[0].noisy_record_count
+    if max_count := plans.choose_max_record_count(dictionary, [record_count]):
+        with measure_stage("sample"):
+            sites._answerers[SITE_NAME].prepare_sample(max_count, record_count)
     roster = plans.build_roster(dictionary, members, plans.start_plan(dictionary, members))
     for _ in range(plans.PLAN_ROUND_COUNT):
         content = derive_plan_round(roster, sites, sites.thread_count)

@@ -35,7 +35,7 @@ def run_searches(directory):
         tables[name] = open_cohort(directory / name)
         check_totals(source, tables[name])
         names = tables[name].variable_names
-        sample_records(tables[name], names, 1, 2, 1).read_block(0, names)
+        sample_records(tables[name], names, 1, 2, 1, {}).read_block(0, names)
     result = run_reference(PooledSites(registry.dictionary, tables, seed=1))
     render_report(result.graph, result.inspector.roster, result.inspector)
     run_warm_up_search()

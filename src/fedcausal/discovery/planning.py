@@ -83,7 +83,7 @@ def _get_max_record_count(roster: Roster, source: StoredInputs) -> int:
         query = source.get_round_content(roster.plan.rounds[0]).query
         return query.max_record_count if isinstance(query, FamilyQuery) else 0
     counts = [cohort.noisy_record_count for site in roster.sites for cohort in site.cohorts]
-    return choose_max_record_count(roster.plan, counts)
+    return 0 if roster.plan.uses_all_records else choose_max_record_count(roster.dictionary, counts)
 
 
 def build_round(

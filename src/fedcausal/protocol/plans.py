@@ -69,10 +69,10 @@ def start_plan(
     return Plan(tuple(variable for variable in dictionary.variables if variable.name in names), base)
 
 
-def choose_max_record_count(plan: Plan, record_counts: Iterable[int]) -> int:
+def choose_max_record_count(dictionary: Dictionary, record_counts: Iterable[int]) -> int:
     """Return the `FamilyQuery.max_record_count` for cohorts of these sizes. See journal/site-passes.md."""
-    limit = max(_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT // max(len(plan.variables), 1))
-    return limit if not plan.uses_all_records and any(count > limit for count in record_counts) else 0
+    limit = max(_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT // max(len(dictionary.variables), 1))
+    return limit if any(count > limit for count in record_counts) else 0
 
 
 def extend_plan(sources: Roster, content: RoundContent) -> Plan:

@@ -16,6 +16,7 @@ from fedcausal.queries.follow_up import TruncatedTable
 from fedcausal.queries.kind import Computation, QueryKind
 from fedcausal.queries.population import PopulationTable
 from fedcausal.queries.registry import QUERY_KINDS, get_query_kind
+from fedcausal.queries.selection import Samples
 from fedcausal.queries.subgroups import SubgroupTable, find_selectors
 
 
@@ -32,6 +33,7 @@ def compute_answers(
     create_mechanism: Callable[[Query], Mechanism],
     *,
     thread_count: int = 1,
+    samples: Samples | None = None,
 ) -> list[Arrays]:
     """Return one answer for each query. A prerequisite that is not in `queries` comes from `get_released`."""
     answers: dict[Query, Arrays] = {}
@@ -51,6 +53,7 @@ def compute_answers(
                 monitor.get_mechanism,
                 thread_count,
                 lambda: whole_table.row_count - table.row_count,
+                {} if samples is None else samples,
             )
             answers.update(zip(own_queries, kind.compute_answers(computation, own_queries), strict=True))
             monitor.check_count_gate()

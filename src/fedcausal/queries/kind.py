@@ -7,7 +7,7 @@ permits one query in each round, the mechanism keeps it within that price's rho 
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar, Generic, TypeVar
 
 from fedcausal.ingest.table import CohortTable
@@ -18,6 +18,7 @@ from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price, Purpose, Round
 from fedcausal.protocol.queries import CountQuery, MarginalQuery, Query
 from fedcausal.protocol.roster import Cohort
+from fedcausal.queries.selection import Samples
 from fedcausal.queries.summed_features import SummedFeatures, build_summed_features
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
@@ -38,6 +39,7 @@ class Computation(Generic[QueryType]):
     thread_count: int
     # Returns the number of the cohort's records that are outside the dictionary's population.
     count_complement: Callable[[], int] = lambda: 0
+    samples: Samples = field(default_factory=dict)
 
     @property
     def variables(self) -> list[Variable]:

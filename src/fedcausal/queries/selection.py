@@ -11,6 +11,9 @@ from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.numerics.columns import convert_address, list_addresses
 from fedcausal.numerics.compilation import compile_kernel
 
+# The rows of each block in one table's latest sample, by its `max_record_count`. It only saves time.
+Samples = dict[int, list[NDArray[np.uint16]]]
+
 
 class SelectedTable:
     """A `CohortTable` of the rows that `get_rows` returns for each block index. A block can be empty.

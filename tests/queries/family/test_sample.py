@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol import family_queries, plans
 from fedcausal.protocol.answers import AnswerKey
@@ -22,12 +23,12 @@ from fedcausal.protocol.family_queries import (
     validate_family_query,
 )
 from fedcausal.protocol.queries import compute_query_id
-from fedcausal.protocol.roster import Plan
 from fedcausal.queries.family.answer import decode_family_answer
 from fedcausal.queries.family.sample import sample_records
 from fedcausal.simulation.reference import PooledSites, run_reference
 from tests.queries.family.cohorts import (
     DICTIONARY,
+    create_binary_dictionary,
     create_table,
     generate_columns,
     get_default_site,
@@ -41,7 +42,7 @@ DISCRETE_NAMES = ("drug", "event", "male", "region")
 
 def draw_sample(columns, max_count=1000, noisy_count=4000, block_row_count=700, thread_count=1):
     table = MemoryTable(columns, block_row_count)
-    return sample_records(table, table.variable_names, max_count, noisy_count, thread_count)
+    return sample_records(table, table.variable_names, max_count, noisy_count, thread_count, {})
 
 
 def count_records(table):
@@ -147,11 +148,10 @@ def test_invalid_sample_size_is_refused(round_name, count):
 
 
 def test_only_a_cohort_with_many_values_is_sampled():
-    narrow, wide = (Plan(DICTIONARY.variables[:1] * count) for count in (30, 300))
+    narrow, wide = (create_binary_dictionary(f"v{i}" for i in range(count)) for count in (30, 300))
     assert plans.choose_max_record_count(wide, [1000, 50_000_000]) == 12_000_000
     assert not plans.choose_max_record_count(wide, [12_000_000] * 40)
     assert not plans.choose_max_record_count(narrow, [50_000_000])
-    assert not plans.choose_max_record_count(replace(wide, uses_all_records=True), [50_000_000])
 
 
 def test_search_samples_only_the_large_site_in_both_rounds(monkeypatch):
@@ -169,3 +169,6 @@ def test_search_samples_only_the_large_site_in_both_rounds(monkeypatch):
     for name, expected in (("large", 30_000), ("site", 20_000)):
         counts = [item.record_count for item in answer_query(sites, queries[0], name) if item]
         assert max(counts) == pytest.approx(expected, rel=0.06)
+    members = sites.list_sites()[0]
+    plan = replace(plans.start_plan(DICTIONARY, members), uses_all_records=True)
+    assert not derive_plan_round(plans.build_roster(DICTIONARY, members, plan), sites).query.max_record_count

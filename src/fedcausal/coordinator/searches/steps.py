@@ -187,7 +187,9 @@ class _Collection:
         cohorts = [cohort for export in exports.values() for cohort in export.cohorts]
         plan, sites = start_plan(self._dictionary, cohorts, base), self._sites.values()
         counts = (site.record_counts[item.cohort_id] or 0 for site in sites for item in site.offer.cohorts)
-        if not all(site.offer.can_sample for site in sites) and choose_max_record_count(plan, counts):
+        if not all(site.offer.can_sample for site in sites) and choose_max_record_count(
+            self._dictionary, counts
+        ):
             return replace(plan, uses_all_records=True)
         return plan
 

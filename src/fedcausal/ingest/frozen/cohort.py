@@ -139,6 +139,10 @@ class FrozenTable:
         self._description = description
         manifest = self._read_manifest()
         self.content_digest = manifest.content_digest
+        # Unlike the content digest, it depends on the order of the records and on their blocks.
+        self.layout_digest = compute_digest(
+            manifest.chunk_index + encode_canonical(manifest.block_row_counts)
+        )
         self.variable_names = manifest.variable_names
         self.row_count = sum(manifest.block_row_counts)
         self.block_count = len(manifest.block_row_counts)

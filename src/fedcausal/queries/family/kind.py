@@ -16,7 +16,7 @@ from fedcausal.queries.family.answer import check_family_answer
 from fedcausal.queries.family.contingency import build_table_design, compute_table_answer
 from fedcausal.queries.family.contingency_answer import TABLE_ARRAY_NAMES, check_table_answer
 from fedcausal.queries.family.release import build_design, compute_family_answer, remove_clipping
-from fedcausal.queries.family.sample import sample_records
+from fedcausal.queries.family.sample import list_sampled_names, sample_records
 from fedcausal.queries.kind import Computation, QueryKind
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
@@ -103,14 +103,16 @@ def _compute_families(
     if not count_answer["noise_deviation"][0]:
         design = remove_clipping(design)
     if query.max_record_count and design.models:
-        names = computation.cohort.variable_names
         table = sample_records(
             table,
-            sorted([*names, *computation.dictionary.list_time_names(names)]),
+            list_sampled_names(computation.dictionary, computation.cohort.variable_names),
             query.max_record_count,
             int(count_answer["record_count"][0]),
             computation.thread_count,
+            computation.samples,
         )
+        if query.round == "follow_up":
+            computation.samples.clear()
     return compute_family_answer(table, design, mechanism, computation.thread_count)
 
 

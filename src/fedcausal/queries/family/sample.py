@@ -25,7 +25,8 @@ from fedcausal.ingest.digest import canonicalize_word, mix_bits
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable
 from fedcausal.numerics.columns import convert_address, list_addresses
 from fedcausal.numerics.compilation import compile_kernel
-from fedcausal.queries.selection import SelectedTable
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.queries.selection import Samples, SelectedTable
 
 # Records are numbered in partitions, by the highest byte of their hash, so that each hash table is small.
 _PARTITION_COUNT, _PARTITION_SHIFT = 256, 56
@@ -36,17 +37,32 @@ _TILE_ROW_COUNT = 1024
 _ENTRY_DTYPE = np.dtype([("first", "u8"), ("second", "u8"), ("row", "u2"), ("is_selected", "?")])
 
 
+def list_sampled_names(dictionary: Dictionary, variable_names: Sequence[str]) -> list[str]:
+    """Return every column that a family query can read from a cohort with `variable_names`."""
+    return sorted([*variable_names, *dictionary.list_time_names(variable_names)])
+
+
 def sample_records(
     table: CohortTable,
     names: Sequence[str],
     max_record_count: int,
     noisy_record_count: int,
     thread_count: int,
+    samples: Samples,
 ) -> CohortTable:
     """Return about `max_record_count` records. `names` must have every column that is read from them."""
     if noisy_record_count <= max_record_count:
         return table
-    threshold = np.uint64((max_record_count << 64) // noisy_record_count)
+    if max_record_count not in samples:
+        samples.clear()
+        threshold = np.uint64((max_record_count << 64) // noisy_record_count)
+        samples[max_record_count] = _draw_rows(table, names, threshold, thread_count)
+    return SelectedTable(table, samples[max_record_count].__getitem__)
+
+
+def _draw_rows(
+    table: CohortTable, names: Sequence[str], threshold: np.uint64, thread_count: int
+) -> list[NDArray[np.uint16]]:
     # The entries of each block are in the order of their partitions.
     entries = np.empty(table.block_count * BLOCK_ROW_COUNT, _ENTRY_DTYPE)
     starts = np.empty((table.block_count, _PARTITION_COUNT + 1), np.int64)
@@ -66,7 +82,7 @@ def sample_records(
     with ThreadPoolExecutor(thread_count) as pool:
         list(pool.map(add_block, range(table.block_count)))
         list(pool.map(select_partition, range(_PARTITION_COUNT)))
-        return SelectedTable(table, list(pool.map(list_rows, range(table.block_count))).__getitem__)
+        return list(pool.map(list_rows, range(table.block_count)))
 
 
 @compile_kernel

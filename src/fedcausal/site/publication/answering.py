@@ -1,7 +1,7 @@
 """Answers to queries and their prerequisites, free of the ledger. The pooled reference shares this code."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cache
 
 from fedcausal.ingest.table import CohortTable, Column
@@ -15,7 +15,9 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries import executor
+from fedcausal.queries.family.sample import list_sampled_names, sample_records
 from fedcausal.queries.registry import get_query_kind, get_query_price
+from fedcausal.queries.selection import Samples
 
 # Called with the cohort, the query and the query's price.
 MechanismFactory = Callable[[Cohort, Query, Price], Mechanism]
@@ -75,6 +77,20 @@ class CohortAnswerer:
     cohort: Cohort
     create_mechanism: MechanismFactory
     thread_count: int = 1
+    # Another answerer may share this only if its table has the same records in the same order.
+    samples: Samples = field(default_factory=dict)
+
+    def prepare_sample(self, max_record_count: int, noisy_record_count: int) -> None:
+        """Draw the sample that a family query with this `max_record_count` will need."""
+        names = self.cohort.variable_names
+        sample_records(
+            executor.apply_declarations(self.table, self.dictionary, names),
+            list_sampled_names(self.dictionary, names),
+            max_record_count,
+            noisy_record_count,
+            self.thread_count,
+            self.samples,
+        )
 
     def compute_bodies(self, queries: Iterable[Query], known: Mapping[Query, bytes]) -> dict[Query, bytes]:
         """Return the encoded answer to each query and prerequisite that is not in `known`.
@@ -97,6 +113,7 @@ class CohortAnswerer:
             get_released,
             self._create_query_mechanism,
             thread_count=self.thread_count,
+            samples=self.samples,
         )
         return {query: encode_arrays(arrays) for query, arrays in zip(missing, answers, strict=True)}
 

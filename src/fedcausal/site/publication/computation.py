@@ -4,14 +4,17 @@ import time
 from collections import Counter
 from collections.abc import Mapping
 
+from fedcausal.ingest.frozen.cohort import FrozenTable
 from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.privacy.mechanism import compute_noise_scale
 from fedcausal.protocol.encoding import decode_arrays
-from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, Query
+from fedcausal.protocol.plans import choose_max_record_count
+from fedcausal.protocol.queries import COUNT_QUERY_ID, SUMMARY_QUERIES, CountQuery, Query
 from fedcausal.queries.count import TooFewRecordsError
 from fedcausal.queries.registry import get_query_kind, get_query_price
+from fedcausal.queries.selection import Samples
 from fedcausal.site.publication.answering import ApprovedTable, CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.authorization import Authority, RefusalError
 from fedcausal.site.publication.offer import describe_cohort
@@ -49,6 +52,9 @@ class AnswerComputer:
         self._retained_ids: set[str] = set()
         # The cohorts whose summaries `prepare_summaries` has attempted.
         self._prepared_ids: set[str] = set()
+        # By cohort id and `FrozenTable.layout_digest`. `prepare_sample` has attempted `_sampled_ids`.
+        self._samples: dict[tuple[str, str], Samples] = {}
+        self._sampled_ids: set[str] = set()
         self._pass_counts = Counter[str]()
         self._pending_kernels = read_kernel_list(*_KERNEL_PREFIXES)
 
@@ -69,6 +75,25 @@ class AnswerComputer:
                 if not all(self._chain.get_commitment(cohort_id, query_id) for query_id in SUMMARY_QUERIES):
                     self.get_bodies(authority, cohort_id, query_ids)
                     return True
+        return False
+
+    def prepare_sample(self, authority: Authority) -> bool:
+        """Draw the sample of one large cohort that still owes a round. Return False if none is left."""
+        for cohort in authority.exports[0].list_valid_cohorts() if authority.exports else ():
+            cohort_id = cohort.cohort_id
+            if cohort_id in self._sampled_ids or not (
+                body := self._store.get_bodies(cohort_id, [COUNT_QUERY_ID]).get(COUNT_QUERY_ID)
+            ):
+                continue
+            self._sampled_ids.add(cohort_id)
+            record_count, deviation = _read_count(body)
+            max_count = choose_max_record_count(authority.exports[0].snapshot.dictionary, [record_count])
+            charges = (item for item in self._chain.charges if item.cohort_id == cohort_id)
+            if max_count and all(item.purpose != "follow_up" for item in charges):
+                answerer, started_at = self._create_answerer(authority, cohort_id), time.monotonic()
+                answerer.prepare_sample(max_count, record_count)
+                self._wait_after_pass(answerer, started_at, record_count, deviation)
+                return True
         return False
 
     def get_bodies(
@@ -106,6 +131,9 @@ class AnswerComputer:
             describe_cohort(export, cohort),
             create_keyed_factory(self._keys),
             self._thread_count,
+            self._samples.setdefault((cohort_id, table.layout_digest), {})
+            if isinstance(table, FrozenTable)
+            else {},
         )
 
     def _compute_bodies(
@@ -121,8 +149,7 @@ class AnswerComputer:
                 self._wait_after_pass(answerer, started_at, _MIN_SOURCE_DEVIATIONS * scale, scale)
         started_at, known = time.monotonic(), {**known, **computed}
         if bodies := answerer.compute_bodies(query_ids, known):
-            count = decode_arrays(known[CountQuery()])
-            record_count, deviation = int(count["record_count"][0]), float(count["noise_deviation"][0])
+            record_count, deviation = _read_count(known[CountQuery()])
             # The delay must suit the slowest record, so the pass counts as if all had been as slow.
             started_at -= record_count * sum(
                 get_query_kind(item).bound_extra_duration(item) for item in bodies
@@ -142,6 +169,7 @@ class AnswerComputer:
     def _prune_store(self, authority: Authority) -> None:
         if (cohort_ids := authority.list_cohort_ids()) != self._retained_ids:
             self._store.retain_cohorts(cohort_ids)
+            self._samples = {key: item for key, item in self._samples.items() if key[0] in cohort_ids}
             self._retained_ids = cohort_ids
             self._prepared_ids &= cohort_ids
         self._store.limit_unpaid_bodies(
@@ -149,3 +177,9 @@ class AnswerComputer:
                 query_id in SUMMARY_QUERIES or bool(self._chain.get_commitment(cohort_id, query_id))
             )
         )
+
+
+def _read_count(body: bytes) -> tuple[int, float]:
+    """Return the noisy count of an answer to `CountQuery`, and its deviation."""
+    arrays = decode_arrays(body)
+    return int(arrays["record_count"][0]), float(arrays["noise_deviation"][0])

@@ -219,7 +219,11 @@ class SiteAgent:
         """A failure is only logged, because a request for the summaries computes them again."""
         authority = self._loader.get_authority()
         try:
-            return self._computer.prepare_summaries(authority) or self._computer.prepare_kernel(authority)
+            return (
+                self._computer.prepare_summaries(authority)
+                or self._computer.prepare_sample(authority)
+                or self._computer.prepare_kernel(authority)
+            )
         except RefusalError:
             return False
         except Exception as error:
