@@ -12,10 +12,13 @@ from fedcausal.api.endpoints import Schedule
 from fedcausal.api.site_messages import WORK_PATH, Requester, WorkPoll
 from fedcausal.coordinator.duties import DUTY_INTERVAL
 from fedcausal.coordinator.searches.collection import AnswerCollector, Readiness
+from fedcausal.coordinator.searches.engine_preload import preload_engines
 from fedcausal.coordinator.searches.planning import Planner
 from fedcausal.coordinator.sites import dispatch, running_clock
 from fedcausal.coordinator.state.commands.administration import UpgradeFormat
 from fedcausal.coordinator.state.records import ScheduleState, State
+from fedcausal.coordinator.workers import messages
+from fedcausal.independence.engine_cache import compute_engine_key
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import Quorum, SearchSettings
 from testbed.coordinator_cluster import Cluster, wait_until
@@ -80,6 +83,42 @@ def test_deaths_in_different_rounds_share_one_wait(cluster, sites, disconnect_si
         disconnect_site(site, silence=10_000)
     check_graph(cluster, search_id, sites, {site.name: "timeout" for site in sites[:2]})
     assert len(cluster.get_status(search_id).roster_versions) == 1
+
+
+def test_engine_without_a_dead_site_is_loaded_while_others_compute(
+    cluster, sites, disconnect_site, monkeypatch
+):
+    services, finished_tasks = cluster.nodes["replica-1"].services, []
+    run_task = services.compute_pool.run_task
+
+    async def record_task(task, handle_call):
+        result = await run_task(task, handle_call)
+        finished_tasks.append(task)
+        return result
+
+    async def start_preloading():
+        return asyncio.create_task(preload_engines(services, lambda: True))
+
+    monkeypatch.setattr(services.compute_pool, "run_task", record_task)
+    for site in sites[:2]:
+        script_plan_work(site, "hold")
+    start_sites(sites)
+    search_id = cluster.submit_search(quorum=QUORUM)
+    for site in sites[:2]:
+        wait_for_plan_work(site)
+    # The log has a new site's presence only after up to DUTY_INTERVAL.
+    wait_until(lambda: all(services.store.state.sites[site.name].is_online for site in sites))
+    preloading = cluster.run_coroutine(start_preloading())
+    try:
+        disconnect_site(sites[0], silence=10_000)
+        (task,) = wait_until(
+            lambda: [item for item in finished_tasks if isinstance(item, messages.LoadEngine)]
+        )
+    finally:
+        preloading.get_loop().call_soon_threadsafe(preloading.cancel)
+    script_plan_work(sites[1], "answer")
+    roster = read_roster(cluster, check_graph(cluster, search_id, sites, {sites[0].name: "timeout"}))
+    assert compute_engine_key(task.roster) == compute_engine_key(roster)
 
 
 def test_site_that_returns_after_the_search_was_computed_is_in_the_graph(cluster, sites, disconnect_site):

@@ -9,6 +9,12 @@ from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import Roster
 
 
+def compute_engine_key(roster: Roster) -> object:
+    """Rosters with equal keys have the same summaries, whatever their plans."""
+    cohorts = [(site.name, [replace(item, query_ids=()) for item in site.cohorts]) for site in roster.sites]
+    return roster.test_code_version, roster.dictionary, cohorts
+
+
 class EngineCache:
     """Keeps the latest engine. All sources of one cache must give the same answer to the same key."""
 
@@ -24,10 +30,7 @@ class EngineCache:
         irregular_names: Collection[str] | None = None,
     ) -> TestEngine:
         """Return the equivalent of a new `TestEngine`."""
-        cohorts = [
-            (site.name, [replace(item, query_ids=()) for item in site.cohorts]) for site in roster.sites
-        ]
-        key = roster.test_code_version, roster.dictionary, cohorts, thread_count, irregular_names
+        key = compute_engine_key(roster), thread_count, irregular_names
         if self._latest and key == self._key:
             engine = self._latest.replace_plan(roster, source)
         else:

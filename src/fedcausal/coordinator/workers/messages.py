@@ -81,6 +81,12 @@ class DeriveRound(Message, frozen=True):
     sources: Roster
 
 
+class LoadEngine(Message, frozen=True):
+    """The worker keeps the pooled summaries of `roster` for a later task. The result is empty."""
+
+    roster: Roster
+
+
 class RunSearch(Message, frozen=True):
     """The result is the graph, or empty if a concurrent task has decided one of its tests differently."""
 
@@ -211,6 +217,7 @@ class WriteBundle(Message, frozen=True):
 
 Task = (
     DeriveRound
+    | LoadEngine
     | RunSearch
     | FindTests
     | ListTests

@@ -137,6 +137,11 @@ class WorkerPool:
         self._faults: deque[tuple[float, str]] = deque(maxlen=_MAX_REPORTED_FAULT_COUNT)
         # Consecutive. Each doubles the next stall timeout, so that a very slow disk still lets a task end.
         self._starvation_count = 0
+        self._preparation_lock = asyncio.Lock()
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._busy)
 
     def describe_faults(self) -> list[str]:
         now = time.monotonic()
@@ -161,8 +166,16 @@ class WorkerPool:
         while self._busy:
             self._busy.pop().stop()
 
+    async def prepare_worker(self, task: messages.LoadEngine, handle_call: CallHandler) -> None:
+        """A plan round or a search waits for this task's worker, instead of starting another."""
+        async with self._preparation_lock:
+            await self.run_task(task, handle_call)
+
     async def run_task(self, task: Task, handle_call: CallHandler) -> bytes:
         """Return the task's result. Cancellation kills the worker."""
+        if isinstance(task, messages.DeriveRound | messages.RunSearch):
+            async with self._preparation_lock:
+                pass
         self._discard_dead_workers()
         try:
             worker = self._idle.pop() if self._idle else _Worker(self._thread_count, self._niceness)

@@ -96,6 +96,9 @@ class TaskRunner:
                 return encode_round_content(
                     derive_plan_round(sources, source, self._thread_count, self._engines)
                 )
+            case messages.LoadEngine(sources):
+                source = ReplicaAnswerSource(self._channel, sources)
+                _ = self._engines.load_engine(sources, source, self._thread_count).summary
             case messages.RunSearch():
                 return self._run_search(task)
             case messages.FindTests(roster, request):
