@@ -13,9 +13,10 @@ from fedcausal.independence.commit_buffer import CommitBuffer
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
+from fedcausal.protocol import family_queries
 from fedcausal.protocol.graph_document import Edge, GraphDocument, SiteRecords, TestKey, TestSummary
 from fedcausal.protocol.plans import StoredInputs
-from fedcausal.protocol.roster import ExcludedSite, Roster, WaitingRecords
+from fedcausal.protocol.roster import ExcludedSite, Roster, RosterSite, WaitingRecords
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 
@@ -61,7 +62,12 @@ def build_graph(
     )
     buffer.commit_tests()
     site_records = tuple(
-        SiteRecords(site.name, site.noisy_record_count, waiting.get(site.name, WaitingRecords()))
+        SiteRecords(
+            site.name,
+            site.noisy_record_count,
+            waiting.get(site.name, WaitingRecords()),
+            _count_sampled_records(inspector, site),
+        )
         for site in roster.sites
     )
     return GraphDocument(
@@ -89,6 +95,20 @@ def build_graph(
     )
 
 
+def _count_sampled_records(inspector: Inspector, site: RosterSite) -> int | msgspec.UnsetType:
+    """Both rounds of a plan have the same sample, but a site's cohorts can have answered different plans."""
+    count = 0
+    for cohort in site.cohorts:
+        limits = [cohort.noisy_record_count]
+        # No cohort is sampled below this size, so most graphs need not read a round's content.
+        for query_id in cohort.query_ids[:1] if limits[0] > family_queries.MIN_SAMPLE_SIZE else ():
+            query = inspector.source.get_round_content(inspector.roster.plan_rounds[query_id]).query
+            if isinstance(query, family_queries.FamilyQuery) and query.max_record_count:
+                limits.append(query.max_record_count)
+        count += min(limits)
+    return count if count < site.noisy_record_count else msgspec.UNSET
+
+
 def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
     notes = [f"The graph belongs to study {name}." for name in [roster.dictionary.study_name] if name]
     if population := roster.dictionary.population:
@@ -100,6 +120,13 @@ def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
         notes.append(
             f"A newer snapshot is waiting for its period at {', '.join(map(repr, names))}, "
             "so the graph rests on the previous one."
+        )
+    if names := [site.name for site in sites if site.sampled_record_count]:
+        counts = (site.sampled_record_count or site.noisy_record_count for site in sites)
+        notes.append(
+            f"The regressions of the query plan use about {sum(counts):,} of all sites' "
+            f"{sum(site.noisy_record_count for site in sites):,} records, "
+            f"because they use a sample of the records at {', '.join(map(repr, names))}."
         )
     if names := roster.list_outside_contributors():
         notes.append(

@@ -1,7 +1,7 @@
 """Sentences about tests, edges and marks, for a reader who knows statistics but not FCI."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from fedcausal.graph.pairs import Pair, format_marks, format_support, isolate_name, orient_pair
 from fedcausal.graph.phrases import format_count, join_names, join_some_names
@@ -12,6 +12,7 @@ from fedcausal.protocol.graph_document import (
     MarkName,
     MarkReason,
     Separation,
+    SiteRecords,
     TestKey,
     TestSummary,
 )
@@ -102,6 +103,17 @@ def describe_waiting(waiting: WaitingRecords) -> str:
     if waiting.has_waiting_refresh:
         parts.append("a refresh, for its period")
     return "; ".join(parts)
+
+
+def describe_samples(sites: Iterable[SiteRecords]) -> str:
+    """Return which of `sites` answered the query plan's regressions from a sample, or "" if none did."""
+    parts = [
+        f"{join_names([site.name])} (about {site.sampled_record_count:,} of {site.noisy_record_count:,})"
+        for site in sites
+        if site.sampled_record_count
+    ]
+    lead = "The regressions of the query plan, and their effects, use a sample of the records at"
+    return f"{lead} {', '.join(parts)}." if parts else ""
 
 
 def format_p_value(log_p: float) -> str:

@@ -116,6 +116,8 @@ class SiteRecords(msgspec.Struct, frozen=True):
     # The records that the graph rests on.
     noisy_record_count: int
     waiting: WaitingRecords
+    # Only if the site's regressions of the query plan use a sample: about how many records that has.
+    sampled_record_count: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):

@@ -5,7 +5,7 @@ import datetime
 import msgspec
 
 from fedcausal.evidence.noise_free import is_noise_free
-from fedcausal.evidence.wording import describe_waiting
+from fedcausal.evidence.wording import describe_samples, describe_waiting
 from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.extraction import describe_extraction
 from fedcausal.protocol.graph_document import GraphDocument
@@ -61,6 +61,8 @@ class Provenance(msgspec.Struct, frozen=True):
     dictionary_tiers: dict[int, list[str]] = {}
     # Its name and definition. Empty for a graph of all records.
     population: str = ""
+    # Which sites answered from a sample. Empty if none did.
+    samples: str = ""
 
 
 def build_provenance(graph: GraphDocument, roster: Roster, publication: Publication | None) -> Provenance:
@@ -85,6 +87,7 @@ def build_provenance(graph: GraphDocument, roster: Roster, publication: Publicat
         is_noise_free(graph),
         roster.dictionary.group_tiers(),
         graph.population.format_title() if graph.population else "",
+        describe_samples(graph.site_records or ()),
     )
 
 
@@ -129,7 +132,13 @@ def create_roster(provenance: Provenance) -> Html:
     ]
     headings = "Site", "Status", "Records", "Waiting", "Variables", "Cohorts"
     table = create_table(headings, (create_row("td", cells) for cells in rows))
-    return join_content([create_element("p", text, class_="muted"), table, create_bullets(extractions)])
+    return join_content(
+        [
+            create_element("p", text, class_="muted"),
+            table,
+            create_bullets([*extractions, *filter(None, [provenance.samples])]),
+        ]
+    )
 
 
 def create_provenance_sections(provenance: Provenance) -> Html:

@@ -309,6 +309,9 @@ class PairExplainer:
 
     def _list_notices(self, x: str, y: str) -> list[str]:
         notices = [NOISE_FREE_NOTE] if is_noise_free(self._graph) else []
+        if sampled_sites := [site for site in self._graph.site_records or () if site.sampled_record_count]:
+            holders = self._list_holding_sites(x, y) if self._roster else self._graph.sites
+            notices += filter(None, [wording.describe_samples(s for s in sampled_sites if s.name in holders)])
         if self._roster and not is_recomputable(self._roster):
             notices.append(f"Only the values in graph.json are shown: {describe_release(self._roster)}.")
         if self._concealment.covers_pair(x, y):
