@@ -17,7 +17,14 @@ from fedcausal.discovery.order.hubs import (
     correct_variances,
     list_joint_causes,
 )
-from fedcausal.discovery.order.sampling import continue_chain, create_pairwise_model, sample_orders
+from fedcausal.discovery.order.sampling import (
+    FULL_CHAIN,
+    PILOT_CHAIN,
+    ChainLength,
+    continue_chain,
+    create_pairwise_model,
+    sample_orders,
+)
 from fedcausal.discovery.order.search import fit_parents
 from fedcausal.discovery.order.stepwise import Model
 from fedcausal.graph.bitsets import compute_closure, find_ancestors
@@ -94,7 +101,7 @@ def find_orders(
     map_tasks = pool.map if pool else map
     model = _get_plain_model(summary)
     futures = [pool.submit(task) for task in side_tasks] if pool else []
-    pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT)[-1]
+    pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT, PILOT_CHAIN)[-1]
     is_parent, model = _correct_model(summary, pilot)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
@@ -162,11 +169,13 @@ def _rank_variables(summary: Summary) -> Indices:
     return totals.argsort(kind="stable").argsort(kind="stable")
 
 
-def _run_chain(model: Model, must_precede: NDArray[np.bool_], ranks: Indices, seed: int) -> NDArray[np.int16]:
+def _run_chain(
+    model: Model, must_precede: NDArray[np.bool_], ranks: Indices, seed: int, length: ChainLength = FULL_CHAIN
+) -> NDArray[np.int16]:
     """Return [sample, variable]: the position of each variable in each sampled order."""
     depths = compute_closure(must_precede).sum(axis=0)
     start = np.lexsort((draw_keys(seed, ranks), depths))
-    return sample_orders(model, start, must_precede, seed)
+    return sample_orders(model, start, must_precede, seed, length)
 
 
 def _fit_graph(model: Model, positions: NDArray[np.int16]) -> NDArray[np.bool_]:

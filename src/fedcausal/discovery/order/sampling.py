@@ -9,6 +9,8 @@ A Gibbs step draws one variable's position given the order of the others, with a
 (Friedman and Koller, Machine Learning 2003). See journal/order-sampling.md.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -30,14 +32,22 @@ _EDGE_LOG_ODDS = 2.5
 # A random order needs many weak edges. So the first sweeps see only the edges above each of these effects.
 _COARSE_EFFECTS = (0.16, 0.08, 0.03)
 _COARSE_SWEEP_COUNT = 4
-# The log odds rise linearly from 1 during these sweeps, whose orders are discarded.
-_ANNEALING_SWEEP_COUNT = 20
-_SAMPLE_COUNT = 30
 # A variable is not tried beyond a position that is worse than its best by these log odds, plus this share of
 # the cost of its edges.
 _BARRIER_LOG_ODDS = 10.0
 _BARRIER_SHARE = 0.25
 _MAX_VARIANCE_INFLATION = 50.0
+
+
+class ChainLength(NamedTuple):
+    # The log odds rise linearly from 1 during these sweeps, whose orders are discarded.
+    annealing_count: int
+    sample_count: int
+
+
+FULL_CHAIN = ChainLength(20, 30)
+# Enough for one good order. See journal/coordinator-speed.md.
+PILOT_CHAIN = ChainLength(10, 2)
 
 
 def create_pairwise_model(correlations: Correlations) -> Model:
@@ -52,7 +62,7 @@ def create_pairwise_model(correlations: Correlations) -> Model:
 
 
 def sample_orders(
-    model: Model, start: Indices, must_precede: NDArray[np.bool_], seed: int
+    model: Model, start: Indices, must_precede: NDArray[np.bool_], seed: int, length: ChainLength = FULL_CHAIN
 ) -> NDArray[np.int16]:
     """Run one chain from the order `start`, which obeys `must_precede`.
 
@@ -60,12 +70,12 @@ def sample_orders(
     """
     order, is_ordered = start.copy(), must_precede | must_precede.T
     for effect in _COARSE_EFFECTS:
-        coarse = model._replace(penalties=model.penalties + effect**2)
+        coarse = pad_model(model._replace(penalties=model.penalties + effect**2))
         schedule = np.full(_COARSE_SWEEP_COUNT, _EDGE_LOG_ODDS)
         _run_sweeps(coarse, order, is_ordered, create_fits(model), schedule, seed)
-    progress = np.minimum(np.arange(_ANNEALING_SWEEP_COUNT + _SAMPLE_COUNT) / _ANNEALING_SWEEP_COUNT, 1)
+    progress = np.minimum(np.arange(sum(length)) / length.annealing_count, 1)
     schedule = 1 + (_EDGE_LOG_ODDS - 1) * progress
-    return _run_sweeps(model, order, is_ordered, create_fits(model), schedule, seed)[-_SAMPLE_COUNT:]
+    return _run_sweeps(model, order, is_ordered, create_fits(model), schedule, seed)[-length.sample_count :]
 
 
 def continue_chain(
