@@ -1,7 +1,6 @@
 """A site that is upgraded while the cluster still has replicas without epochs."""
 
 import msgspec
-import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.coordinator import setup
@@ -36,7 +35,6 @@ def test_upgraded_replica_invites_no_offer_that_an_earlier_leader_would_truncate
         assert page.entry_format_version < messages.ENTRY_FORMAT_VERSION
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader takes that offer for a refusal")
 def test_leader_asks_for_a_new_offer_in_place_of_the_one_for_earlier_replicas(cluster):
     """An upgraded site offers no cohort to replicas without epochs, although its steward has approved."""
     site = ScriptedSite(cluster.invite("early"), create_table(0))
