@@ -5,24 +5,21 @@ Copy STUDY to every machine. On each machine with sites, numbered from 0:
     python -m benchmarks.full_size generate STUDY WORK MACHINE
 Then for each trial, with a new directory TRIAL on the file system of WORK:
     python -m benchmarks.full_size replica STUDY TRIAL REPLICA_ID [--faults]
-    python -m benchmarks.full_size sites STUDY WORK MACHINE TRIAL [--faults] [--price run|epoch] [--evict]
+    python -m benchmarks.full_size sites STUDY WORK MACHINE TRIAL [--faults] [--price run|epoch]
     python -m benchmarks.full_size search STUDY OUTPUT [--tiers]
     python -m benchmarks.full_size check STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size stop TRIAL
 
 `sites` takes the snapshots if WORK has none, and returns once the summaries are computed. `check` recomputes
 the published answers. With --faults, three sites die in different rounds while they owe an answer, and the
-leader stops during a derivation. With --evict, the frozen cohorts leave the page cache every second.
+leader stops during a derivation.
 """
 
 import argparse
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.full_size import analyst, layout, machine
-from benchmarks.largest_site import evict_file
 from fedcausal.coordinator.setup import ReplicaAddress
-from fedcausal.ingest.frozen.cohort import RECORDS_FILE_NAME
 
 MODULE_NAME = "benchmarks.full_size"
 
@@ -61,15 +58,7 @@ def run_sites(options):
     victims = analyst.choose_victims(study_layout) if options.faults else ()
     for name in set(victims) & set(study_layout.machines[options.machine]):
         start_injector(options, name)
-    if options.evict:
-        machine.start_process(options.trial, "evict", MODULE_NAME, "evict", options.work)
     machine.start_sites(options.study, options.work, options.trial, options.machine, options.price)
-
-
-def run_evict(options):
-    paths = list(options.work.glob(f"frozen/**/{RECORDS_FILE_NAME}"))
-    with ThreadPoolExecutor(len(paths)) as pool:
-        list(pool.map(evict_file, paths))
 
 
 def run_inject(options):
@@ -116,14 +105,12 @@ def main():
     replica = add_command(run_replica, "study", "trial", "name")
     sites = add_command(run_sites, "study", "work", "machine", "trial")
     sites.add_argument("--price", choices=list(machine.BUDGETS), default="run")
-    sites.add_argument("--evict", action="store_true")
     for command in (replica, sites):
         command.add_argument("--faults", action="store_true")
     for command in (replica, sites, add_command(run_inject, "study", "trial", "name")):
         command.add_argument("--leader-round", type=int, default=1, help="the leader fails after this round")
     add_command(run_search, "study", "output").add_argument("--tiers", action="store_true")
     add_command(run_check, "study", "work", "machine", "trial")
-    add_command(run_evict, "work")
     add_command(run_stop, "trial")
     options = parser.parse_args()
     options.function(options)

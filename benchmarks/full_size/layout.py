@@ -22,6 +22,7 @@ from fedcausal.simulation.synthetic.study import write_parquet
 
 # The held-out generator is only run as a command, so the sites' sizes come from a study of this many rows.
 PILOT_ROW_COUNT = 100_000
+SAMPLED_ROW_COUNT = 12_000_000
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -75,10 +76,12 @@ def write_metadata(directory, layout):
 
 
 def assign_sites(row_counts, machine_count):
+    """Balance the family rounds, which read every record but multiply only a sample."""
     largest, *others = sorted(row_counts, key=lambda name: -row_counts[name])
+    costs = {name: min(count, SAMPLED_ROW_COUNT) + count / 10 for name, count in row_counts.items()}
     machines = [[] for _ in range(machine_count - 1)]
     for name in others:
-        min(machines, key=lambda names: sum(row_counts[item] for item in names)).append(name)
+        min(machines, key=lambda names: sum(costs[item] for item in names)).append(name)
     return [[largest], *machines]
 
 
