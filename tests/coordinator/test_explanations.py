@@ -4,13 +4,17 @@ import asyncio
 import io
 import logging
 import zipfile
+from collections import Counter
 from threading import Event
 
 import pytest
 
 from fedcausal.api import endpoints as api
+from fedcausal.api.explanations import EXPLAIN_PART
 from fedcausal.client import Client
-from fedcausal.coordinator import consent, explanations
+from fedcausal.coordinator import consent, explanation_parts, explanations
+from fedcausal.coordinator.node import Node
+from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.state import records
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import WorkerPool
@@ -112,6 +116,43 @@ def test_followers_serve_the_leaders_explanations_under_the_current_consent(clus
     site.send_offer()
     assert download_bundle(follower, search_id) == bundle
     assert log.count_tasks(messages.ExplainGraph, search_id) == 2
+
+
+@pytest.mark.parametrize("fault", [None, "stall", "other_consent"])
+def test_replicas_on_separate_hosts_explain_parts(cluster, site, search_id, monkeypatch, fault):
+    leader = cluster.nodes[cluster.find_leader_id()]
+    faulty = next(node for node in cluster.nodes.values() if node is not leader)
+    reference = leader.services.build_graph_reference(leader.store.state.searches[search_id], False)
+    graph = cluster.run_coroutine(consent.conceal_graph(leader.store, reference))
+    expected = cluster.run_coroutine(leader.services.run_export_task(messages.ExplainGraph(graph)))
+    part_counts, run_export_task, may_finish = Counter(), Services.run_export_task, Event()
+
+    async def record_part(services, task):
+        if fault == "stall" and services is faulty.services:
+            await asyncio.to_thread(may_finish.wait, TIMEOUT)
+            return b""
+        part_counts[services] += 1
+        return await run_export_task(services, task)
+
+    monkeypatch.setattr(Services, "run_export_task", record_part)
+    monkeypatch.setattr(Node, "has_own_host", lambda node: True)
+    monkeypatch.setattr(explanation_parts, "_MIN_EDGE_COUNT", 0)
+    monkeypatch.setattr(explanation_parts, "_EXTRA_TIMEOUT", 0 if fault == "stall" else TIMEOUT)
+    if fault == "other_consent":
+        site.send_offer(allows_evidence_bundles=False)
+    try:
+        explaining = leader.services.explanation_peers.explain_graph(leader.services, graph)
+        assert cluster.run_coroutine(explaining) == expected
+    finally:
+        may_finish.set()
+    assert part_counts[leader.services] in {None: [1], "stall": [2, 3], "other_consent": [3]}[fault]
+    assert part_counts[faulty.services] == (fault is None)
+
+
+def test_only_a_replica_gets_a_part_of_the_explanations(cluster, search_id):
+    url = cluster.analyst.credential.urls[0] + EXPLAIN_PART.path
+    headers = {"Authorization": f"Bearer {cluster.admin.credential.token}"}
+    assert cluster.http.get(url, params={"search_id": search_id}, headers=headers).status_code == 401
 
 
 def test_earlier_releases_explanations_are_concealed_when_a_steward_withholds(

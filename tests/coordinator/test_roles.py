@@ -34,6 +34,7 @@ ROUTES_BY_ROLE = {
     ],
     "replica": [
         "GET /v1/replica/audit-blocks",
+        "GET /v1/replica/explanation-part",
         "GET /v1/replica/explanations",
     ],
     "site": [

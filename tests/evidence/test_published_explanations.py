@@ -12,8 +12,8 @@ from fedcausal.evidence import releases
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME, finish_bundle, start_bundle, write_bundle
 from fedcausal.evidence.explanation import publication
 from fedcausal.evidence.explanation.explainer import PairExplainer
-from fedcausal.evidence.explanation.publication import compute_explanations
-from fedcausal.evidence.explanation.published import compress_explanation, encode_explanations
+from fedcausal.evidence.explanation.publication import compute_explanations, compute_part
+from fedcausal.evidence.explanation.published import compress_explanation, encode_explanations, merge_parts
 from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.verification import plan_checks
 from fedcausal.evidence.verification.verifier import verify_bundle
@@ -68,6 +68,9 @@ def test_every_edge_has_the_explanation_that_a_single_request_gives(search, expl
 def test_processes_give_the_same_bytes(search, explanations, monkeypatch):
     monkeypatch.setattr(publication, "_MIN_BATCHES_PER_PROCESS", 1)
     assert compute_explanations(search.graph, search.roster, search.inspector, (), 3) == explanations
+    arguments = search.graph, search.roster, search.inspector, (), 1
+    parts = [compute_part(*arguments, slice(index, None, 3)) for index in range(3)]
+    assert all(parts) and merge_parts(parts) == explanations
 
 
 def test_bundle_in_two_steps_has_the_same_bytes_and_keeps_its_start(search, explanations):

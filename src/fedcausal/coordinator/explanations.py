@@ -133,7 +133,7 @@ class ExplanationWriter:
         if await find_readable_digest(self._store, graph):
             return True
         try:
-            content = await self._services.run_export_task(messages.ExplainGraph(graph))
+            content = await self._services.explanation_peers.explain_graph(self._services, graph)
         except FedcausalError as error:
             if isinstance(error, UnavailableError) and type(error) is not messages.WorkerCrashedError:
                 raise

@@ -13,6 +13,7 @@ import httpx
 from fedcausal.api.bundle_signing import create_bundle_key
 from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
+from fedcausal.coordinator.explanation_parts import ExplanationPeers
 from fedcausal.coordinator.leader import Leader
 from fedcausal.coordinator.position_signer import PositionSigner
 from fedcausal.coordinator.read_admission import ReadAdmission
@@ -61,8 +62,6 @@ class Node:
         key_pair = KeyPair(self.log_config.certificate_path.read_text(), self.log_config.key_path.read_text())
         self._key_pair = key_pair
         self.position_signer = PositionSigner(key_pair)
-        self.services = Services(self.store, thread_count, create_bundle_key(self.authority_pem, key_pair))
-        self.services.default_site_timeout = self.settings.site_timeout or None
         self.web_listener = web_listener
         # By replica id. Those of the peers are from their last health report.
         self.web_urls = {self.settings.replica_id: web_listener.url} if web_listener else {}
@@ -96,6 +95,11 @@ class Node:
             limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
             trust_env=False,
         )
+        peers = ExplanationPeers(self.peer_client, self.replica_proofs, self._list_remote_peers)
+        self.services = Services(
+            self.store, thread_count, create_bundle_key(self.authority_pem, key_pair), peers
+        )
+        self.services.default_site_timeout = self.settings.site_timeout or None
         self.leadership_changes = ChangeSignal()
         self._leader: Leader | None = None
         # The result of `select_study` reads the leadership from here.
@@ -194,6 +198,10 @@ class Node:
         """Whether the replica has peers, and none of them shares its host, as those of a local run do."""
         hosts = [httpx.URL(url).host for url in self.store.get_member_urls().values()]
         return len(hosts) > 1 and hosts.count(httpx.URL(self.settings.address.url).host) == 1
+
+    def _list_remote_peers(self) -> dict[str, str]:
+        urls = self.store.get_member_urls() if self.has_own_host() else {}
+        return {name: url for name, url in urls.items() if name != self.settings.replica_id}
 
     async def wait_for_takeover(self) -> None:
         """Return at once, unless this replica is elected and does not lead yet."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, TestRequest
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
+from fedcausal.coordinator.explanation_parts import ExplanationPeers
 from fedcausal.coordinator.explanations import ExplanationReader
 from fedcausal.coordinator.readers import ReaderPool
 from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission, estimate_search_bytes
@@ -61,8 +62,14 @@ def _get_result_size(result: bytes | str) -> int:
 
 
 class Services:
-    def __init__(self, store: Store, thread_count: int, proposed_bundle_key: BundleKey) -> None:
-        self.store = store
+    def __init__(
+        self,
+        store: Store,
+        thread_count: int,
+        proposed_bundle_key: BundleKey,
+        explanation_peers: ExplanationPeers,
+    ) -> None:
+        self.store, self.explanation_peers = store, explanation_peers
         # Becomes the cluster's key if this replica commits the first roster.
         self.proposed_bundle_key = proposed_bundle_key
         # See `ReplicaSettings.site_timeout`.
@@ -183,7 +190,9 @@ class Services:
     async def run_export_task(self, task: messages.Task) -> bytes:
         presentation = task.presentation if isinstance(task, messages.PresentGraph) else None
         is_graph_only = presentation == "view" or isinstance(task, messages.ExportGraph)
-        is_whole_graph = presentation in ("report", "stability") or isinstance(task, messages.ExplainGraph)
+        is_whole_graph = presentation in ("report", "stability") or isinstance(
+            task, messages.ExplainGraph | messages.ExplainPart
+        )
         async with (
             self._stability_lock if presentation == "stability" else nullcontext(),
             self._report_slots if is_whole_graph else nullcontext(),

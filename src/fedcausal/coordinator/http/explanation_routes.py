@@ -1,17 +1,26 @@
-"""Makes a download wait until the leader has stored the graph's explanations."""
+"""Makes a download wait until the leader has stored the graph's explanations, and computes parts of them."""
 
 import math
 from collections.abc import Awaitable, Callable
 
 import httpx
 from msgspec.structs import replace
+from starlette.responses import Response
 
-from fedcausal.api.explanations import REQUEST_EXPLANATIONS, ExplanationsRequest, ExplanationsStatus
+from fedcausal.api.explanations import (
+    EXPLAIN_PART,
+    REQUEST_EXPLANATIONS,
+    ExplanationPartRequest,
+    ExplanationsRequest,
+    ExplanationsStatus,
+)
+from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.explanation_parts import compute_input_digest
 from fedcausal.coordinator.explanations import find_readable_digest
 from fedcausal.coordinator.http.authentication import UnauthenticatedError
 from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.node import Node
-from fedcausal.coordinator.workers.messages import GraphReference
+from fedcausal.coordinator.workers.messages import ExplainPart, GraphReference
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.protocol.errors import UnavailableError
 
@@ -24,12 +33,28 @@ _RESPONSE_TIMEOUT = 6.0
 
 @router.serve(REQUEST_EXPLANATIONS, Consistency.LOCAL, is_routine=True)
 async def request_explanations(context: Context, request: ExplanationsRequest) -> ExplanationsStatus:
+    writer = _select_study_for_member(context, request.study_name).get_leader().explanation_writer
+    return ExplanationsStatus(await writer.wait_for_explanations(request.search_id, _POLL_TIMEOUT))
+
+
+@router.serve(EXPLAIN_PART, Consistency.LOCAL, is_routine=True)
+async def explain_part(context: Context, request: ExplanationPartRequest) -> Response:
+    node = _select_study_for_member(context, request.study_name)
+    await context.confirm_quorum()
+    search = node.store.state.get_search(request.search_id)
+    graph = await conceal_graph(node.store, node.services.build_graph_reference(search, False))
+    if compute_input_digest(graph) != request.input_digest:
+        raise UnavailableError("this replica has another release, graph or consent than input_digest")
+    content = await node.services.run_export_task(ExplainPart(graph, request.part_index, request.part_count))
+    return Response(content, media_type="application/octet-stream")
+
+
+def _select_study_for_member(context: Context, study_name: str) -> Node:
     if not context.node.replica_proofs.is_from_member(context.headers):
         raise UnauthenticatedError("the request is not signed by a member of the cluster")
     # It raises NotFoundError for an unknown study.
-    context.node.store.cluster_state.select_study(request.study_name)
-    writer = context.node.select_study(request.study_name).get_leader().explanation_writer
-    return ExplanationsStatus(await writer.wait_for_explanations(request.search_id, _POLL_TIMEOUT))
+    context.node.store.cluster_state.select_study(study_name)
+    return context.node.select_study(study_name)
 
 
 async def resolve_explained_graph(

@@ -159,6 +159,14 @@ class ExplainGraph(Message, frozen=True):
     graph: GraphReference
 
 
+class ExplainPart(Message, frozen=True):
+    """The result is that of `compute_part`, as MessagePack."""
+
+    graph: GraphReference
+    part_index: int
+    part_count: int
+
+
 class ListEdges(Message, frozen=True):
     graph: GraphReference
 
@@ -229,6 +237,7 @@ Task = (
     | PlanFits
     | AdvanceFit
     | ExplainGraph
+    | ExplainPart
     | ListEdges
     | ListSeparations
     | ConcealGraph

@@ -32,12 +32,14 @@ from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.description.summaries import describe_variables
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.explanation.graph_diff import compare_graphs
-from fedcausal.evidence.explanation.publication import compute_explanations
+from fedcausal.evidence.explanation.publication import compute_part
 from fedcausal.evidence.explanation.published import (
     PublishedExplanations,
+    PublishedPair,
     create_explainer,
     decode_explanations,
     encode_explanations,
+    merge_parts,
 )
 from fedcausal.evidence.explanation.stability import assess_edges
 from fedcausal.evidence.releases import is_recomputable
@@ -135,7 +137,9 @@ class TaskRunner:
             case messages.AdvanceFit():
                 return encode_fit(self._advance_fit(task))
             case messages.ExplainGraph(graph):
-                return encode_explanations(self._explain_graph(graph))
+                return encode_explanations(merge_parts([self._explain_part(graph, 0, 1)]))
+            case messages.ExplainPart(graph, part_index, part_count):
+                return msgspec.msgpack.encode(self._explain_part(graph, part_index, part_count))
             case messages.ListEdges(graph):
                 return msgspec.json.encode(self._list_edges(graph))
             case messages.ListSeparations(graph, separation_request):
@@ -229,10 +233,19 @@ class TaskRunner:
     def _read_fits(self, digests: Sequence[str]) -> list[Fit]:
         return list(map(decode_fit, self._channel.read_segments(digests)))
 
-    def _explain_graph(self, reference: messages.GraphReference) -> PublishedExplanations:
+    def _explain_part(
+        self, reference: messages.GraphReference, part_index: int, part_count: int
+    ) -> list[list[PublishedPair]]:
         graph, inspector = self._read_graph(reference.digest), self._get_graph_inspector(reference)
         withheld_sites = reference.roster.withheld_sites
-        return compute_explanations(graph, inspector.roster, inspector, withheld_sites, self._thread_count)
+        return compute_part(
+            graph,
+            inspector.roster,
+            inspector,
+            withheld_sites,
+            self._thread_count,
+            slice(part_index, None, part_count),
+        )
 
     def _read_explanations(self, digest: str) -> PublishedExplanations | None:
         return decode_explanations(self._channel.read_segment(digest)) if digest else None

@@ -8,10 +8,10 @@ from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.explanation.findings import Finding
 from fedcausal.evidence.explanation.published import (
-    EXPLANATIONS_FORMAT_VERSION,
     PublishedExplanations,
     PublishedPair,
     compress_explanation,
+    merge_parts,
 )
 from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation
 from fedcausal.protocol.roster import Roster
@@ -32,7 +32,6 @@ _EDGE_BATCH_SIZE, _SEPARATION_BATCH_SIZE = 8, 32
 _MIN_BATCHES_PER_PROCESS = 2
 
 
-@reduce_collection_frequency()
 def compute_explanations(
     graph: GraphDocument,
     roster: Roster,
@@ -41,6 +40,19 @@ def compute_explanations(
     process_count: int = 1,
 ) -> PublishedExplanations:
     """The result does not depend on `process_count`, and conceals what depends on `withheld_sites`."""
+    return merge_parts([compute_part(graph, roster, inspector, withheld_sites, process_count, slice(None))])
+
+
+@reduce_collection_frequency()
+def compute_part(
+    graph: GraphDocument,
+    roster: Roster,
+    inspector: "Inspector | None",
+    withheld_sites: Collection[str],
+    process_count: int,
+    batch_slice: slice,
+) -> list[list[PublishedPair]]:
+    """Return the explanations of some batches of findings. All machines form the same batches."""
     graph = Concealment(roster, withheld_sites).conceal_graph(graph)
     explainer = PairExplainer(graph, inspector, withheld_sites, roster)
     complete_edges = set(sorted(graph.edges, key=_rank_edge)[:_MAX_COMPLETE_EDGE_COUNT])
@@ -50,6 +62,7 @@ def compute_explanations(
         separations[i : i + _SEPARATION_BATCH_SIZE]
         for i in range(0, len(separations), _SEPARATION_BATCH_SIZE)
     ]
+    batches = batches[batch_slice]
 
     def explain_batch(findings: Sequence[Finding]) -> list[PublishedPair]:
         evidence, flags = explainer.load_evidence(findings), [item in complete_edges for item in findings]
@@ -63,8 +76,7 @@ def compute_explanations(
         # This loads the kernels once for all processes.
         explain_batch([batches[0][0], batches[-1][-1]])
     with ForkedMap(explain_batch, batches, process_count) as explaining:
-        pairs = [pair for batch in explaining.collect_results() for pair in batch]
-    return PublishedExplanations(EXPLANATIONS_FORMAT_VERSION, pairs)
+        return explaining.collect_results()
 
 
 def _group_edges(edges: Sequence[Edge], explainer: PairExplainer) -> Iterator[list[Edge]]:

@@ -6,6 +6,7 @@ They leave out the fits, which are stored by themselves and can be added after t
 import zlib
 from collections.abc import Collection, Iterable, Sequence
 from functools import cached_property
+from itertools import chain, zip_longest
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -76,6 +77,12 @@ class PublishedExplanations(msgspec.Struct, frozen=True, dict=True):
 def compress_explanation(explanation: Explanation, is_complete: bool) -> PublishedPair:
     content = zlib.compress(msgspec.json.encode(explanation), _COMPRESSION_LEVEL)
     return PublishedPair(explanation.x, explanation.y, is_complete, content)
+
+
+def merge_parts(parts: Sequence[Sequence[list[PublishedPair]]]) -> PublishedExplanations:
+    """Part `i` has the batches `i`, `i + len(parts)` and so on."""
+    batches = chain.from_iterable(zip_longest(*parts, fillvalue=list[PublishedPair]()))
+    return PublishedExplanations(EXPLANATIONS_FORMAT_VERSION, list(chain.from_iterable(batches)))
 
 
 def encode_explanations(explanations: PublishedExplanations) -> bytes:
