@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from functools import lru_cache
 from typing import TYPE_CHECKING
 
 from fedcausal.coordinator.consent import conceal_graph
@@ -12,7 +13,7 @@ from fedcausal.coordinator.state.records import StoredExplanations
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.coordinator.workers import messages
-from fedcausal.evidence.explanation.published import PublishedExplanations, decode_explanations
+from fedcausal.evidence.explanation.published import PublishedExplanations, PublishedPair, decode_explanations
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 # Seconds after a publication, unless a download asks earlier. A search that follows at once keeps the worker.
 _BACKGROUND_DELAY = 10.0
 _CACHE_BYTES = 64 << 20
+_DECOMPRESSED_PAIR_COUNT = 256
 
 
 def find_explanations_digest(store: Store, graph: messages.GraphReference) -> str:
@@ -53,6 +55,7 @@ class ExplanationReader:
         self._segments: AsyncCache[str, PublishedExplanations] = AsyncCache(
             _CACHE_BYTES, get_size=lambda item: sum(len(pair.content) + 256 for pair in item.pairs)
         )
+        self._read_json = lru_cache(_DECOMPRESSED_PAIR_COUNT)(PublishedPair.read_json)
 
     async def find_explanation(
         self, store: Store, graph: messages.GraphReference, x: str, y: str
@@ -72,7 +75,7 @@ class ExplanationReader:
         fits = store.state.fits.values() if graph.fit_digests else ()
         questions = (fit.status.question for fit in fits if fit.digest in graph.fit_digests)
         pair = explanations.find_current_pair(x, y, questions)
-        return pair.read_json() if pair else None
+        return self._read_json(pair) if pair else None
 
 
 class ExplanationWriter:

@@ -5,6 +5,7 @@ import logging
 import math
 import random
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -85,6 +86,8 @@ class Driver:
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
+        self._read_waiters: deque[tuple[Core, int, asyncio.Future[None]]] = deque()
+        """By ascending read id. Hundreds wait at once, so each is woken only by its own confirmation."""
         self.was_disk_damaged = False
         """The log was empty or corrupt at this boot, so the boot gate hashes every segment."""
         self.storage_error: str | None = None
@@ -165,7 +168,10 @@ class Driver:
             core, read_id = self.core, self.core.request_read()
             self.schedule_flush()
             while core is self.core and core.confirmed_read[0] < read_id:
-                await self._change_event.wait()
+                self._read_waiters.append(
+                    (core, read_id, waiter := asyncio.get_running_loop().create_future())
+                )
+                await waiter
             if core.confirmed_read[0] >= read_id:
                 break
         slot = core.confirmed_read[1]
@@ -178,6 +184,13 @@ class Driver:
     def _notify_change(self) -> None:
         self._change_event.set()
         self._change_event = asyncio.Event()
+        while self._read_waiters:
+            core, read_id, waiter = self._read_waiters[0]
+            if not waiter.done():
+                if core is self.core and core.confirmed_read[0] < read_id:
+                    break
+                waiter.set_result(None)
+            self._read_waiters.popleft()
 
     def await_proposal(self, slot: int, result: asyncio.Future[Any]) -> None:
         """Complete `result` when the entry just proposed at `slot` is applied or leadership ends."""

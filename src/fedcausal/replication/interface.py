@@ -184,6 +184,9 @@ class ReplicatedLog(Protocol):
 
     def get_status(self) -> ReplicaStatus: ...
 
+    def list_members(self) -> Collection[str]:
+        """Return the ids of `get_status().members`, at a fraction of its cost."""
+
     def is_removed(self) -> bool: ...
 
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:

@@ -178,6 +178,10 @@ class Replica:
     def get_status(self) -> ReplicaStatus:
         return build_status(self._driver, is_stopped=self._shutdown is not None)
 
+    def list_members(self) -> Collection[str]:
+        log = self._driver.core.log
+        return log.get_membership(log.chosen_slot).addresses.keys()
+
     def is_removed(self) -> bool:
         return is_removed(self._driver)
 

@@ -3,14 +3,17 @@
 import asyncio
 import functools
 import time
+from collections.abc import Mapping
 from contextlib import suppress
+from typing import Any
 
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
 from starlette.responses import Response
-from starlette.routing import Mount, Route
+from starlette.routing import Match, Mount, Route
+from starlette.types import Receive, Scope, Send
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.http import (
@@ -39,6 +42,34 @@ from fedcausal.coordinator.http.routing import build_json_response, handle_reque
 from fedcausal.coordinator.node import Node
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.study_names import DEFAULT_STUDY
+
+_CACHED_PATH_COUNT = 1024
+
+
+class _Application(Starlette):
+    """Calls a request's route directly, unless it has an Origin header or matches none.
+
+    The middleware and the search through all routes took a sixth of a read's time in the event loop.
+    """
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self._find_cached_route = functools.lru_cache(_CACHED_PATH_COUNT)(self._find_route)
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        found = self._find_cached_route(scope["method"], scope["path"])
+        if found is None or any(name == b"origin" for name, _ in scope["headers"]):
+            return await super().__call__(scope, receive, send)
+        route, scope["path_params"] = found
+        response = await route.endpoint(Request(scope, receive))
+        await response(scope, receive, send)
+
+    def _find_route(self, method: str, path: str) -> tuple[Route, Mapping[str, str]] | None:
+        for route in self.routes:
+            match, scope = route.matches({"type": "http", "method": method, "path": path})
+            if match is Match.FULL and isinstance(route, Route):
+                return route, scope["path_params"]
+        return None
 
 
 def create_app(node: Node) -> Starlette:
@@ -97,7 +128,7 @@ def create_app(node: Node) -> Starlette:
         Route(item.endpoint.path, functools.partial(serve_operation, item), methods=[item.endpoint.method])
         for item in operations
     ]
-    return Starlette(
+    return _Application(
         routes=[*routes, Route("/openapi.json", get_openapi_document), Mount("/", web_app.WebApp(node))],
         middleware=[web_app.CROSS_ORIGIN_MIDDLEWARE],
         exception_handlers={HTTPException: functools.partial(_describe_routing_error, node)},

@@ -91,7 +91,7 @@ class Store:
 
     def get_member_urls(self) -> dict[str, str]:
         """Return the base URL of each current member, by replica id."""
-        members = self.log.get_status().members
+        members = self.log.list_members()
         return {name: url for name, url in sorted(self.state.replica_urls.items()) if name in members}
 
     async def read_offer(self, digest: str, population_name: str = "") -> Offer:
