@@ -6,17 +6,14 @@ from typing import Any
 import numpy as np
 
 from fedcausal.discovery.skeleton.state import Request, Result, Steps, create_outcomes
-from fedcausal.protocol.tester import (
-    TestBatch,
-    Tester,
-    TestOutcomes,
-)
+from fedcausal.protocol.tester import TestBatch, Tester
+from fedcausal.runtime.bounded_map import map_on_few_threads
 
 
 class Driver:
     def __init__(self, tester: Tester, pool: Executor | None = None) -> None:
         """`pool` has no effect on any result."""
-        self._tester, self._map = tester, pool.map if pool else map
+        self._tester, self._pool = tester, pool
 
     def run_steps(self, steps: Steps[Result]) -> Result:
         """Run `steps` on the data as released."""
@@ -25,9 +22,9 @@ class Driver:
     def run_replicates(self, runs: dict[int, Steps[Result]]) -> dict[int, Result]:
         results: dict[int, Result] = {}
 
-        def advance_run(replicate: int, outcomes: Any) -> Request | None:
+        def advance_run(replicate: int) -> Request | None:
             try:
-                request = runs[replicate].send(outcomes)
+                request = runs[replicate].send(pending[replicate])
                 while not len(request.batch):
                     request = runs[replicate].send(_NO_OUTCOMES)
                 return request
@@ -35,13 +32,9 @@ class Driver:
                 results[replicate] = stop.value
                 return None
 
-        pending: dict[int, TestOutcomes | None] = dict.fromkeys(runs)
+        pending: dict[int, Any] = dict.fromkeys(runs)
         while True:
-            advanced = zip(
-                pending,
-                (self._map if len(pending) > 1 else map)(advance_run, pending, pending.values()),
-                strict=True,
-            )
+            advanced = zip(pending, map_on_few_threads(self._pool, advance_run, pending), strict=True)
             requests = {replicate: request for replicate, request in advanced if request is not None}
             if not requests:
                 return results

@@ -23,6 +23,7 @@ from fedcausal.discovery.validation import check_settings, get_max_depth, select
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Correlations, TestBatch, TestOutcomes
+from fedcausal.runtime.bounded_map import map_on_few_threads
 
 
 @dataclass(frozen=True)
@@ -36,7 +37,7 @@ class _RecordTester:
     def run_tests(self, batch: TestBatch, replicates: Sequence[int]) -> list[TestOutcomes]:
         judge_replicates = partial(self.rule.judge_replicates, batch, self.rule.get_records(batch))
         columns = (np.full(len(batch), replicate, np.uint8) for replicate in replicates)
-        return list((self.pool.map if self.pool else map)(judge_replicates, columns))
+        return map_on_few_threads(self.pool, judge_replicates, columns)
 
 
 def search_graph(

@@ -4,7 +4,7 @@ import copy
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import replace
-from functools import cached_property, partial
+from functools import cached_property
 from itertools import compress
 
 import numpy as np
@@ -55,12 +55,12 @@ from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.test_keys import build_batches, list_keys
 from fedcausal.protocol.tester import NO_VARIABLE, Method, TestBatch
 from fedcausal.queries.profile.answer import Profile, decode_profiles
-from fedcausal.runtime.bounded_map import map_bounded
+from fedcausal.runtime.bounded_map import FEW_THREAD_COUNT, map_bounded, map_on_few_threads
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkSafeThreadPool
 
 # The tests that one thread annotates.
-_MIN_CHUNK_SIZE = 2000
+_MIN_CHUNK_SIZE = 1000
 # Of the pairs of variables in all strata of a subgroup's runner, at about 30 bytes each.
 _MAX_COPIED_PAIR_COUNT = 15_000_000
 # Of the Gram matrices that are converted at once. A conversion takes about 40 bytes for each entry.
@@ -107,7 +107,10 @@ class TestEngine:
         polynomials = PolynomialPool(dictionary)
         entry_count = max((len(item["gram"]) for item in moment_answers.values()), default=1)
         results = map_bounded(
-            self.pool, build_stratum, range(len(self.strata)), 1 + _MAX_ENTRY_COUNT // entry_count
+            self.pool,
+            build_stratum,
+            range(len(self.strata)),
+            min(1 + _MAX_ENTRY_COUNT // entry_count, FEW_THREAD_COUNT),
         )
         for stratum, (moments, covariances) in zip(self.strata, results, strict=True):
             self.moments.append(moments)
@@ -207,10 +210,13 @@ class TestEngine:
         batch: TestBatch,
         records: Records,
     ) -> None:
-        summary, size = self.summary, max(_MIN_CHUNK_SIZE, len(batch) // self.thread_count + 1)
-        chunks = [slice(start, start + size) for start in range(0, len(batch), size)]
-        map_tasks = self.pool.map if len(chunks) > 1 else map
-        list(map_tasks(lambda rows: update_records(summary, batch.select_rows(rows), records[rows]), chunks))
+        summary, size = self.summary, max(_MIN_CHUNK_SIZE, len(batch) // (2 * FEW_THREAD_COUNT) + 1)
+
+        def update_chunk(start: int) -> None:
+            rows = slice(start, start + size)
+            update_records(summary, batch.select_rows(rows), records[rows])
+
+        map_on_few_threads(self.pool, update_chunk, range(0, len(batch), size))
 
     def describe_test(self, key: TestKey) -> TestDescription:
         [(_, batch)] = build_batches([key], self.roster.dictionary)
@@ -258,7 +264,7 @@ class TestEngine:
         derived = {dictionary.get_index(item.name) for item in dictionary.derivations}
         learned = {
             variable: learn_shapes(
-                list(self.pool.map(partial(decode_profile, variable), owners[variable])),
+                [decode_profile(variable, index) for index in owners[variable]],
                 dictionary.names[variable] in dictionary.dates,
             )
             for variable in sorted(owners.keys() - derived)

@@ -31,6 +31,24 @@ def condition_features(matrix: Matrix, indices: NDArray[np.int64], count: int) -
 
 
 @compile_kernel
+def condition_on_sets(matrix: Matrix, features: NDArray[np.int64], is_given: NDArray[np.bool_]) -> Matrix:
+    """For each row of `features`, return their covariances given the features that `is_given` flags there."""
+    results = np.empty((len(features), features.shape[1], features.shape[1]))
+    indices = np.empty(len(matrix) + features.shape[1], np.int64)
+    for row in range(len(features)):
+        count = 0
+        for feature in range(len(matrix)):
+            indices[count], count = feature, count + is_given[row, feature]
+        for column in range(features.shape[1]):
+            indices[count + column] = features[row, column]
+        block = condition_features(matrix, indices[: count + features.shape[1]], count)
+        for first in range(len(block)):
+            for second in range(len(block)):
+                results[row, first, second] = block[first, second]
+    return results
+
+
+@compile_kernel
 def regress_features(
     matrix: Matrix, indices: NDArray[np.int64], count: int
 ) -> tuple[Matrix, Matrix, Matrix, Matrix]:

@@ -1,4 +1,4 @@
-"""A parallel map whose memory does not grow with the number of its items."""
+"""Parallel maps that bound their memory, or their threads."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -7,6 +7,9 @@ from typing import TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+# More threads wait for the interpreter lock longer than they compute. See journal/coordinator-speed.md.
+FEW_THREAD_COUNT = 4
 
 
 def map_bounded(
@@ -20,3 +23,25 @@ def map_bounded(
             yield pending.popleft().result()
     while pending:
         yield pending.popleft().result()
+
+
+def map_on_few_threads(
+    pool: Executor | None, function: Callable[[Item], Result], items: Iterable[Item]
+) -> list[Result]:
+    """Like `pool.map`, for a `function` that spends much of its time in the interpreter."""
+    pending = deque(enumerate(items))
+    if pool is None or len(pending) < 2:
+        return [function(item) for _, item in pending]
+    results: dict[int, Result] = {}
+
+    def compute_pending() -> None:
+        while True:
+            try:
+                index, item = pending.popleft()
+            except IndexError:
+                return
+            results[index] = function(item)
+
+    for future in [pool.submit(compute_pending) for _ in range(min(len(pending), FEW_THREAD_COUNT))]:
+        future.result()
+    return [results[index] for index in range(len(results))]

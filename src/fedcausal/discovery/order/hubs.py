@@ -6,6 +6,7 @@ See journal/hard-cases.md.
 """
 
 from collections.abc import Iterator
+from concurrent.futures import Executor
 from itertools import combinations
 from typing import NamedTuple
 
@@ -18,7 +19,9 @@ from fedcausal.independence.moment.matrix_repair import repair_matrix
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.independence.parameters import MIN_RESIDUAL_VARIANCE
+from fedcausal.numerics.conditioning import condition_on_sets
 from fedcausal.protocol.tester import Correlations
+from fedcausal.runtime.bounded_map import map_on_few_threads
 
 Flags = NDArray[np.bool_]
 
@@ -51,7 +54,7 @@ class JointCauses(NamedTuple):
     is_tied: bool
 
 
-def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
+def correct_variances(summary: Summary, is_parent: Flags, pool: Executor | None = None) -> Correlations:
     """Return `order_correlations`, with the variance of each incomplete or clipped cause that fits best.
 
     If z is missing by its own value, all its correlations are wrong by one factor. Each edge between two of
@@ -61,10 +64,14 @@ def correct_variances(summary: Summary, is_parent: Flags) -> Correlations:
     starts, matrix, errors = correlations = summary.order_correlations
     is_linked, variances, corrected = is_parent | is_parent.T, np.ones(len(is_parent)), matrix.copy()
     is_ancestor = compute_closure(is_parent.T)
-    for hub in np.flatnonzero(_measure_uncertain_shares(summary) > _MIN_UNADJUSTED_SHARE).tolist():
-        if not summary.is_categorical(hub) and not summary.has_shapes(hub):
-            neighbours = _select_neighbours(correlations, is_linked[hub], hub)
-            variances[hub] = _fit_variance(correlations, is_parent, is_ancestor, hub, neighbours)
+
+    def fit_hub(hub: int) -> float:
+        neighbours = _select_neighbours(correlations, is_linked[hub], hub)
+        return _fit_variance(correlations, is_parent, is_ancestor, hub, neighbours)
+
+    hubs = np.flatnonzero(_measure_uncertain_shares(summary) > _MIN_UNADJUSTED_SHARE).tolist()
+    hubs = [hub for hub in hubs if not summary.is_categorical(hub) and not summary.has_shapes(hub)]
+    variances[hubs] = map_on_few_threads(pool, fit_hub, hubs)
     # A subgroup's variables share only the part of a common cause's variance that lies in their subgroup.
     for selector in sorted(set(summary.selectors.values())):
         is_member = np.array([summary.selectors.get(item) == selector for item in range(len(is_parent))])
@@ -136,17 +143,18 @@ def _fit_variance(
     starts, matrix, errors = correlations
     if is_parent[np.ix_(neighbours, neighbours)].sum() < _MIN_REMOVED_COUNT:
         return 1.0
-    cells = []
-    for x, y in combinations(neighbours, 2):
-        if is_ancestor[y, x] or (not is_parent[y, hub] and not is_parent[y, x]):
-            x, y = y, x
-        if is_parent[y, x] or is_parent[y, hub]:
-            given = [item for item in np.flatnonzero(is_parent[y]).tolist() if item not in (x, hub)]
-            block = compute_covariances(matrix, starts[[x, y, hub]].tolist(), _list_rows(starts, given))
-            explained = matrix[starts[hub], starts[hub]] - block[2, 2]
-            path, error = block[0, 2] * block[1, 2], errors[starts[x], starts[y]]
-            cells.append((block[0, 1], path, explained, error, is_parent[y, x]))
-    covariances, paths, explained, pair_errors, is_edge = np.array(cells).T
+    pairs = np.array(list(combinations(neighbours, 2)))
+    x, y = pairs.T
+    is_swapped = is_ancestor[y, x] | (~is_parent[y, hub] & ~is_parent[y, x])
+    pairs[is_swapped] = pairs[is_swapped, ::-1]
+    x, y = np.array(pairs[is_parent[y, x] | is_parent[y, hub]].T, order="C")
+    is_given, owners = is_parent[y], np.repeat(np.arange(len(is_parent)), np.diff(starts))
+    is_given[:, hub] = is_given[np.arange(len(x)), x] = False
+    features = starts[np.column_stack([x, y, np.full_like(x, hub)])]
+    blocks = condition_on_sets(matrix, features, is_given.take(owners, axis=1))
+    covariances, paths = blocks[:, 0, 1], blocks[:, 0, 2] * blocks[:, 1, 2]
+    explained = matrix[starts[hub], starts[hub]] - blocks[:, 2, 2]
+    pair_errors, is_edge = errors[starts[x], starts[y]], is_parent[y, x]
     roots = explained + paths / np.where(covariances == 0, 1e-12, covariances)
     variance = float(np.median(roots))
     if not 1 / _MAX_VARIANCE_RATIO < variance / share < _MAX_VARIANCE_RATIO:

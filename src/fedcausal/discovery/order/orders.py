@@ -102,7 +102,7 @@ def find_orders(
     model = _get_plain_model(summary)
     futures = [pool.submit(task) for task in side_tasks] if pool else []
     pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT, PILOT_CHAIN)[-1]
-    is_parent, model = _correct_model(summary, pilot)
+    is_parent, model = _correct_model(summary, pilot, pool)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
     positions = np.vstack(_restart_stuck_chains(model, chains, must_precede, map_tasks))
@@ -121,11 +121,13 @@ def _get_plain_model(summary: Summary) -> Model:
     return create_pairwise_model(summary.order_correlations)
 
 
-def _correct_model(summary: Summary, positions: NDArray[np.int16]) -> tuple[NDArray[np.bool_], Model]:
+def _correct_model(
+    summary: Summary, positions: NDArray[np.int16], pool: Executor | None
+) -> tuple[NDArray[np.bool_], Model]:
     """Return the graph of one order, and the model that is corrected for its cliques."""
     model = _get_plain_model(summary)
     is_parent = _fit_graph(model, positions)
-    if (corrected := correct_variances(summary, is_parent)) is not summary.order_correlations:
+    if (corrected := correct_variances(summary, is_parent, pool)) is not summary.order_correlations:
         model = create_pairwise_model(corrected)
     return is_parent, _fit_bias_share(model, positions)
 
@@ -226,7 +228,7 @@ def _fit_graphs(
     """Return the uncorrected graph of the last sample, and `Orders.is_parent`."""
 
     def fit_samples() -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        pilot, model = _correct_model(summary, positions[-1])
+        pilot, model = _correct_model(summary, positions[-1], pool)
         graphs = (pool.map if pool else map)(partial(_fit_graph, model), _select_samples(positions))
         is_parent = np.array(list(graphs))
         for derived, inputs in summary.inputs.items():

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import count, groupby
 from typing import NamedTuple
 
@@ -47,6 +48,7 @@ from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 from fedcausal.queries.family.contingency_answer import TableCounts, decode_table_answer
 from fedcausal.queries.family.stacked_answers import stack_family_answers
+from fedcausal.runtime.bounded_map import map_on_few_threads
 
 # Bounds the memory of the estimates by stratum.
 _MAX_BATCH_SIZE = 2000
@@ -291,7 +293,9 @@ class FamilyEngine:
                 for position, estimate in item.table.estimate_effects(*key[:3]) if item.table else ():
                     table_estimates.append(estimate)
                     table_sources.append(_Source(row, None, position, plan_index))
-        owners, estimates = estimate_effects(tests, len(self._strata), self._pool.map)
+        owners, estimates = estimate_effects(
+            tests, len(self._strata), partial(map_on_few_threads, self._pool)
+        )
         sources = [test_sources[index] for index in owners.tolist()] + table_sources
         order = np.argsort([item.row for item in sources], kind="stable")
         estimates = concatenate_estimates([estimates, stack_estimates(table_estimates, len(self._strata))])

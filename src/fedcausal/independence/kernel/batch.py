@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import pairwise
 
 import numpy as np
@@ -10,8 +10,9 @@ from numpy.typing import NDArray
 
 from fedcausal.independence.kernel.cells import Cells, Chunk, estimate_cells
 from fedcausal.independence.kernel.combination import Estimates, Shape, allocate_estimates, write_record
+from fedcausal.independence.kernel.strata_table import StrataTable, build_strata_table
 from fedcausal.independence.moment.covariances import Indices
-from fedcausal.independence.moment.moments import ABSENT, Moments, SlotCounts
+from fedcausal.independence.moment.moments import Moments, SlotCounts
 from fedcausal.independence.records import RECORD_DTYPE, Records
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
@@ -25,7 +26,7 @@ _CHUNKS_PER_CORE = 4
 _MAX_CELL_COUNT = 1_500_000
 
 
-@dataclass(frozen=True)
+@dataclass
 class BatchRunner:
     """Thread-safe."""
 
@@ -36,6 +37,11 @@ class BatchRunner:
     pool: Executor
     # A variable that joins every conditioning set, in the strata that hold it.
     selector: int = NO_VARIABLE
+    _table: StrataTable = field(init=False)
+    _table_owner: object = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._table, self._table_owner = build_strata_table(self.strata)
 
     def compute_records(self, batch: TestBatch) -> Records:
         sets = np.ascontiguousarray(batch.z).view(f"S{batch.z[:1].nbytes}") if batch.z.size else batch.x * 0
@@ -66,9 +72,7 @@ class BatchRunner:
         effects, precisions = np.zeros((2, len(self.strata), chunk.cell_starts[-1]), np.float32)
         cells = Cells(effects, precisions, np.zeros((len(self.strata), len(batch), 4), np.float32))
         extended = chunk if self.selector == NO_VARIABLE else chunk._replace(z=_add_member(z, self.selector))
-        for stratum, moments in enumerate(self.strata):
-            is_held = moments.positions[self.selector] != ABSENT
-            estimate_cells(moments, self.slot_counts, extended if is_held else chunk, cells, stratum)
+        estimate_cells(self._table, self.slot_counts, chunk, self.selector, extended, cells)
         records = np.zeros(len(batch), RECORD_DTYPE)
         estimates = allocate_estimates(len(self.strata), cell_counts.max())
         main_counts = self.slot_counts.primary[x] * self.slot_counts.primary[y]

@@ -1,4 +1,4 @@
-"""One stratum's cells for a chunk of tests: the fast form of `statistic.estimate_stratum`.
+"""Each stratum's cells for a chunk of tests: the fast form of `statistic.estimate_stratum`.
 
 Adjacent tests with the same Z share one elimination. Each column of it is computed by itself, in a fixed
 order, so a cell has the same bits whichever tests it shares the elimination with.
@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.kernel.elimination import System, assess_variance, solve_regressions
+from fedcausal.independence.kernel.strata_table import StrataTable, read_stratum
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.moments import ABSENT, Moments, SlotCounts
 from fedcausal.independence.parameters import (
@@ -20,7 +21,7 @@ from fedcausal.independence.parameters import (
     NOTABLE_Z,
     SELECTION_WEIGHT,
 )
-from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subroutine
+from fedcausal.numerics.compilation import borrow_arrays, compile_inline, compile_shared_subroutine
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.numerics.row_operations import align_length, subtract_rows
 from fedcausal.protocol.tester import NO_VARIABLE
@@ -66,9 +67,20 @@ class _Regressions(NamedTuple):
 
 @compile_cached(error_model="numpy")
 def estimate_cells(
+    strata: StrataTable, slot_counts: SlotCounts, chunk: Chunk, selector: int, extended: Chunk, cells: Cells
+) -> None:
+    """A stratum that holds the variable `selector` takes its keys from `extended`."""
+    slot_counts, chunk, extended, cells = borrow_arrays((slot_counts, chunk, extended, cells))
+    for stratum in range(len(strata.layouts)):
+        moments = read_stratum(strata, stratum)
+        own_chunk = chunk if moments.positions[selector] == ABSENT else extended
+        _estimate_stratum(moments, slot_counts, own_chunk, cells, stratum)
+
+
+@compile_inline
+def _estimate_stratum(
     moments: Moments, slot_counts: SlotCounts, chunk: Chunk, cells: Cells, stratum: int
 ) -> None:
-    moments, slot_counts, chunk, cells = borrow_arrays((moments, slot_counts, chunk, cells))
     positions, starts = moments.positions, moments.starts
     given, targets = np.empty(chunk.z.shape[1], np.int64), np.empty(len(starts), np.int64)
     # For each position: its first column in the regressions, and its column count.
