@@ -17,8 +17,9 @@ from fedcausal.independence.family.terms import Term
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, compute_notable_effect
 from fedcausal.independence.moment.bases import TESTED_DEGREE
-from fedcausal.independence.moment.covariances import Floats
-from fedcausal.numerics.linear_algebra import multiply, solve
+from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.linear_algebra import solve_stacks
 from fedcausal.protocol.tester import Verdict
 
 # Smaller correlations with a term are ignored.
@@ -107,23 +108,16 @@ class OmittedTerms:
         """
         if not (given_rows := self._list_given_rows(given)):
             return 0.0
-        rows = [row for row in given_rows if self._loadings[row, x] or self._loadings[row, y]]
+        rows = [row for row in given_rows if row in self._own_rows[x] or row in self._own_rows[y]]
         if rows and regression is not None:
             if self._regressions[regression].is_table:
                 return 0.0
             rows = [row for row in rows if self._terms[row] not in self._get_term_effects(regression)]
         if not rows:
             return 0.0
-        summary, variables = self._summary, sorted(given)
-        features, matrix = summary.correlations.starts[[x, y, *variables]], summary.get_matrix(y, x)
-        block, loadings = matrix[np.ix_(features, features)], self._loadings[np.ix_(rows, [x, y, *variables])]
-        cross: Floats = np.vstack([block[:2, 2:], loadings[:, 2:]])
-        explained = multiply(cross, solve(block[2:, 2:], cross.T))
-        residuals = (loadings[:, :2] - explained[2:, :2]) / np.sqrt(
-            (block.diagonal()[:2] - explained.diagonal()[:2]).clip(1e-3)
-        )
-        variances = np.maximum(1 - explained.diagonal()[2:], _MIN_RESIDUAL_SHARE)
-        return min(float(np.abs(residuals[:, 0] * residuals[:, 1] / variances).sum()), 1.0)
+        starts, matrix = self._summary.correlations.starts, self._summary.get_matrix(y, x)
+        variables = np.array([*sorted(given), x, y])
+        return min(_sum_biases(matrix, starts, self._loadings, np.array(rows), variables), 1.0)
 
     def explains_effect(self, test: Test) -> bool:
         """Return whether the predicted bias could be the effect of a test from `widen_test`."""
@@ -142,3 +136,35 @@ class OmittedTerms:
             small_effect = parameters.EXCUSED_SHARE * compute_notable_effect(self._summary, x, y)
             is_decided = _BIAS_RATIO * bias < max(small_effect, parameters.INDEPENDENT_Z * test.error)
         return test._replace(lack_of_fit=misfit, verdict=test.verdict if is_decided else Verdict.INCONCLUSIVE)
+
+
+@compile_kernel
+def _sum_biases(
+    matrix: Floats, starts: Indices, loadings: Floats, rows: Indices, variables: Indices
+) -> float:
+    """Sum over the terms at `rows` of `loadings`. `variables` are the conditioners and then the pair."""
+    count, features, width = len(variables) - 2, starts[variables], 2 + len(rows)
+    # With each conditioner: the correlations of the pair, and then those of the terms.
+    block, cross, slopes = np.empty((1, count, count)), np.empty((width, count)), np.empty((1, count, width))
+    for member in range(count):
+        for other in range(count):
+            block[0, member, other] = matrix[features[member], features[other]]
+        for index in range(width):
+            cross[index, member] = slopes[0, member, index] = (
+                matrix[features[count + index], features[member]]
+                if index < 2
+                else loadings[rows[index - 2], variables[member]]
+            )
+    solve_stacks(block, slopes)
+    explained, total = np.zeros((width, width)), 0.0
+    for first in range(width):
+        for member in range(count):
+            for second in range(width):
+                explained[first, second] += cross[first, member] * slopes[0, member, second]
+    for term, row in enumerate(rows, 2):
+        product = 1.0
+        for end, feature in enumerate(features[count:]):
+            variance = max(matrix[feature, feature] - explained[end, end], 1e-3)
+            product *= (loadings[row, variables[count + end]] - explained[term, end]) / math.sqrt(variance)
+        total += abs(product / max(1 - explained[term, term], _MIN_RESIDUAL_SHARE))
+    return total

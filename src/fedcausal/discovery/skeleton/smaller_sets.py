@@ -3,12 +3,16 @@
 That happens if no site holds the pair with all parents, if few records do, or if they nearly fix an end.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.family.verdicts import Test
+from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
 from fedcausal.protocol.tester import Verdict
 
 # The number of sites, from the largest, whose variables each give a set.
@@ -50,21 +54,60 @@ def _select_members(summary: Summary, x: int, y: int, pool: tuple[int, ...]) -> 
     starts, _, errors = summary.correlations
     x_count, end_count = len(summary.list_rows([x])), len(summary.list_rows([x, y]))
     rows = summary.list_rows([x, y, *pool])
-    owners = np.repeat(pool, np.diff(starts)[list(pool)])
-    matrix, members = summary.get_matrix(y, x)[np.ix_(rows, rows)], set[int]()
     limit = x_count * (end_count - x_count) * (_TARGET_Z * errors[starts[x], starts[y]]) ** 2
-    for _ in range(_MAX_SET_SIZE if pool else 0):
-        cells, variances = matrix[:x_count, x_count:end_count], matrix.diagonal()
-        if (square_sum := (cells**2).sum()) < limit * variances[0] * variances[x_count]:
-            break
-        loadings = matrix[end_count:, :end_count] / np.sqrt(variances[end_count:, None].clip(1e-9))
-        remaining = (cells - loadings[:, :x_count, None] * loadings[:, None, x_count:]) ** 2
-        end_variances = (variances[:end_count] - loadings**2)[:, [0, x_count]].min(axis=1)
-        is_usable = np.minimum(end_variances, variances[end_count:]) > _MIN_RESIDUAL_SHARE
-        costs = np.where(is_usable, remaining.sum(axis=(1, 2)), np.inf)
-        if costs[best := int(costs.argmin())] >= square_sum:
-            break
-        members.add(int(owners[best]))
-        column = matrix[end_count + best]
-        matrix = matrix - np.outer(column, column / column[end_count + best])
-    return frozenset(members)
+    features = _select_features(summary.get_matrix(y, x), np.array(rows), x_count, end_count, limit)
+    return frozenset((starts.searchsorted(features, "right") - 1).tolist())
+
+
+@compile_kernel
+def _select_features(matrix: Floats, rows: Indices, x_count: int, end_count: int, limit: float) -> Indices:
+    """`rows` has the features of x, those of y up to `end_count`, and then the candidates."""
+    size, selected = len(rows), np.empty(_MAX_SET_SIZE, np.int64)
+    # Given the selected features: the covariances with the ends, the variances, and each one's own row.
+    covariances, variances, pivots = (
+        np.empty((size, end_count)),
+        np.empty(size),
+        np.empty((len(selected), size)),
+    )
+    for row in range(size):
+        variances[row] = matrix[rows[row], rows[row]]
+        for end in range(end_count):
+            covariances[row, end] = matrix[rows[row], rows[end]]
+    positions, loadings = np.empty(len(selected), np.int64), np.zeros(end_count)
+    for count in range(len(selected)):
+        loadings[:] = 0.0
+        best, least_cost = -1, _sum_remaining_squares(covariances, loadings, x_count)
+        if least_cost < limit * variances[0] * variances[x_count]:
+            return selected[:count]
+        for row in range(end_count, size):
+            for end in range(end_count):
+                loadings[end] = covariances[row, end] / math.sqrt(max(variances[row], 1e-9))
+            x_variance, y_variance = (
+                variances[0] - loadings[0] ** 2,
+                variances[x_count] - loadings[x_count] ** 2,
+            )
+            cost = _sum_remaining_squares(covariances, loadings, x_count)
+            if min(x_variance, y_variance, variances[row]) > _MIN_RESIDUAL_SHARE and cost < least_cost:
+                best, least_cost = row, cost
+        if best < 0:
+            return selected[:count]
+        selected[count], positions[count], pivot = rows[best], best, pivots[count]
+        for row in range(size):
+            pivot[row] = matrix[rows[best], rows[row]]
+            for step in range(count):
+                pivot[row] -= pivots[step, best] * (pivots[step, row] / pivots[step, positions[step]])
+        for row in range(size):
+            variances[row] -= pivot[row] * (pivot[row] / pivot[best])
+            for end in range(end_count):
+                covariances[row, end] -= pivot[row] * (pivot[end] / pivot[best])
+    return selected
+
+
+@compile_subroutine
+def _sum_remaining_squares(covariances: Floats, loadings: Floats, x_count: int) -> float:
+    """Sum the squared covariances of x with y, less the path through a feature with `loadings`."""
+    total = 0.0
+    for first in range(x_count):
+        for second in range(x_count, len(loadings)):
+            total += (covariances[first, second] - loadings[first] * loadings[second]) ** 2
+    return total
