@@ -120,7 +120,7 @@ class PairExplainer:
         """Load what all explanations share, so that no forked process repeats it or calls the source."""
         _ = self._adjustment_finder
         if self._inspector and self._estimator and self._estimator.consortium.cohorts:
-            _ = self._inspector.load_engine().summary, self._inspector.has_families
+            _ = self._inspector.load_engine().summary.subgroup_matrices, self._inspector.has_families
             self._estimator.load_inputs(process_count)
 
     def predict_outcome(self, edge: Edge) -> str:
