@@ -24,8 +24,8 @@ from benchmarks.fitted_effects.studies import (
     SETTINGS,
     Case,
     PatternTotals,
+    build_pooled_design,
     generate_study,
-    get_design,
 )
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_records import FitBudget
@@ -35,13 +35,12 @@ from fedcausal.effects.stored_effects import list_stored_effects
 
 
 def fit_pooled_levels(case: Case, totals: list[PatternTotals]) -> list[float]:
-    """Return the treatment's coefficients. Each site has its own intercept.
+    """Return the treatment's coefficients.
 
     Neither model takes weights, so this maximizes the sum of its rows' log-likelihoods, times their counts.
     """
     counts = np.concatenate([item.outcomes for item in totals])
-    design = get_design(case)[:, :-1]
-    design = np.hstack([np.tile(design, (len(totals), 1)), np.eye(len(totals)).repeat(len(design), axis=0)])
+    design = build_pooled_design(case, len(totals))
     patterns, levels = np.nonzero(counts)
     weights, options = counts[patterns, levels] / counts.sum(), {"gtol": 1e-7}
     if case.link == "ordinal":

@@ -189,10 +189,17 @@ def fit_exact_meta_analysis(case: Case, totals: list[PatternTotals]) -> Combinat
     return combine_sites(Estimates(values, variances, np.zeros(len(totals))))
 
 
-def fit_pooled_rows(case: Case, totals: list[PatternTotals]) -> float:
-    """Each site has its own intercept, and its own coefficient of the disease if those differ."""
+def build_pooled_design(case: Case, site_count: int) -> Floats:
+    """Each site has its own intercept, and its own coefficient of the disease if those differ.
+
+    The treatment is the first column, and the last site's intercept the last.
+    """
     design = get_design(case)
     local_columns = [-3, -1] if case.setting == "site_confounding" else [-1]
-    common = np.tile(np.delete(design, local_columns, axis=1), (len(totals), 1))
-    local = block_diag(*[design[:, local_columns]] * len(totals))
-    return _fit_totals(case, np.hstack([common, local]), PatternTotals(*np.concatenate(totals, axis=1)))[0]
+    common = np.tile(np.delete(design, local_columns, axis=1), (site_count, 1))
+    return np.hstack([common, block_diag(*[design[:, local_columns]] * site_count)])
+
+
+def fit_pooled_rows(case: Case, totals: list[PatternTotals]) -> float:
+    design = build_pooled_design(case, len(totals))
+    return _fit_totals(case, design, PatternTotals(*np.concatenate(totals, axis=1)))[0]
