@@ -36,9 +36,32 @@ The terms share one floor, and their noise made the baseline jagged. Halving the
 On seeds 301 to 312, the chosen rule covered in 116 of 120 studies of ten baselines, event rates and lengths of follow-up, with mean errors of at most 0.010.
 
 **Cost.** With a constant hazard and unequal follow-up, at 40 sites of a million records, the median width relative to a constant-hazard fit without noise rose from 1.50 to 1.81, at 30% of the allowance.
-Predicting 2.5 times the noise raised the default share to 100%, and gave only 1.63 on other seeds, so the price is unchanged. At 10 small sites the width rose from 2.3 to 2.9.
+Predicting 2.5 times the noise raised the default share to 100%, and alone gave only 1.63 on other seeds. At 10 small sites the width rose from 2.3 to 2.9.
 
 Two designs were rejected on paper. A term of log time with a free coefficient (Aitkin and Clayton, 1980) makes the weights depend on the outcome. A separate round for the baseline has no covariance with the coefficients.
+
+## Narrowing the interval
+
+Splitting the variance showed two causes. The sampling part alone was 1.15 to 1.57 times the whole margin without noise, and with half of the patients treated, the time terms brought more noise than the treatment's own score.
+
+The log link gives a record a weight w below 1. The variance was the inverse of the information, which sums w h, but the scores' variance sums w² h. The answer already has that total, as the sum of squared residuals.
+The smaller group of the exposure decides the variance, and its weight can be far from the mean: 0.55 against 0.85, or 0.52 against 0.36. So `estimate_mean_weight` moves the mean weight to each group's mean predictor.
+In 18 studies, its result was 0.88 to 1.28 times the exact sandwich's factor for the link's weights alone. Only a single contrast of two levels gets it, and any other keeps the upper bound of 1.
+
+These are median fixed-effect margins, relative to a constant-hazard fit without noise, in 9 studies of 6 sites of a million records (seeds 1 to 9).
+
+| Change | Margin |
+|---|---|
+| Release 0.9.0 | 1.96 |
+| Predicting 3 times the noise, and a weight of 0.5 for curves and products | 1.55 |
+| Also the mean weight | 1.43 |
+
+| Option, at the whole allowance in 4 studies | Result |
+|---|---|
+| A weight of 0.5 for curves and products, with 2 for the time terms | 2% to 10% narrower. The noise on the time terms' information nearly halves, because the terms share the floor's limit on fitted values. At sites of 200,000 records, which have fewer curves, the median of 12 studies was equal, so only detailed models get it |
+| Weights of 2 or 3 for the time terms, or 2 for the treatment | No change, since the floor binds |
+
+On seeds from 4001, at 40 sites, the median width is 1.47, and 11 of 21 are within 1.5. The default share rose from 30% to 100% in the median, which `--share` can lower. At 10 small sites, 96.7% of 429 intervals cover.
 
 ## The search's regressions
 

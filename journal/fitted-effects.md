@@ -83,11 +83,68 @@ A simulated cohort of 5 sites and 3 million records has censoring, unequal follo
 
 The drug was adjacent to stroke and separated from cancer. With seed 201, the first pair was unresolved, since its paths nearly cancel given smoking alone.
 
+On a cluster of three replicas and five site processes (seed 701, with tiers), the four fits shared one allowance, and `verify` repeated them. Each pair's dossier had its fit.
+
+| Effect of the drug | Started from | Share | True | Fitted |
+|---|---|---|---|---|
+| Hazard ratio of stroke | The command line | 30% | 0.75 | 0.752 (0.721 to 0.785) |
+| Hazard ratio of cancer | The client | 25% | 1 | 0.987 (0.934 to 1.04) |
+| Rate ratio of visits | The command line | 10% | 0.7 | 0.698 (0.691 to 0.706) |
+| Odds ratios of kidney injury, without and with diabetes | The web app | 35% | 0.8 and 2 | 0.808 (0.769 to 0.848) and 1.94 (1.87 to 2.01) |
+
+With each of the noise seeds 701 to 706, the drug was adjacent to stroke and separated from cancer.
+
+## Why 95% intervals cover 97%
+
+I expected the allowances to explain it. On seeds 1 to 41, the errors divided by the fixed-effect standard error had a deviation of 1.02, so the variances themselves are right.
+The largest allowance was that for omitted polynomials, which took the noise on the upper degrees for confounding. It now subtracts that noise's variance.
+On the same answers of 2,128 fits, that narrowed the intervals by 1.5% on average and by 35% at most, and moved the coverage from 97.2% to 97.0%.
+
+The rest is the random-effects model. The meta-analysis without noise covers 97.2% of the same cases, because its variance between sites is above 0 in about half of the studies whose sites are equal.
+Fixed effects would remove that, and would fail wherever the sites differ, so the model stays.
+
+## Ordinal and categorical outcomes
+
+| Option | Result |
+|---|---|
+| Baseline-category logits, each on the records of two levels | Chosen for a categorical outcome. They estimate the multinomial coefficients (Begg and Gray, 1984), and all 168 intervals covered those of `MNLogit` |
+| Continuation-ratio logits | Not built. Their likelihoods are independent, but their common coefficient is not the proportional-odds ratio that analysts ask for |
+| The mean of the cuts' combined intervals, with the correlations of sampling errors (release 0.9.0) | Wrong in both directions. The privacy noise of two cuts is independent, and their variance between sites is nearly the same quantity. It also gave no result if one site suppressed a level |
+| The mean of the cuts within each cohort, with sampling error, noise and bias apart, and then the meta-analysis | Chosen. All 84 intervals covered the estimate of `OrderedModel`, and the test of proportional odds rejected in 1 of them |
+
+On seeds 1 to 8, the earlier margin was 1.19 times the new one at equal sites, and only 0.83 times at sites with different effects.
+My first pooled reference gave all sites one coefficient for a confounder that differs by site. Only 2 of 12 intervals covered that biased estimate, and all 12 the truth.
+
+## Fits while exports wait
+
+In the first 14 days of a quarter, a graph keeps the previous exports of the refreshed sites, whose records are deleted. Over a fifth of such sites refused every fit, and advised a new search, which gave the same graph.
+
+| Option | Result |
+|---|---|
+| Keep the previous records for fits | Rejected. A refresh is how a site removes corrected and withdrawn records |
+| Let a search use the new exports at once | Rejected. A cohort answers each round once, so it would have the old plan for its whole life |
+| Fit the new exports under a roster of their own | Not built, and the only complete fix. Reading, bundles and `verify` all find a fit through its graph's roster |
+| Fit the sites that have not refreshed | Built. The search's own `decide_step` says which sites it would still hold back, and those do not count toward the fifth. If a new search would use them, the refusal stays |
+
+The fit is still refused if the remaining sites are too small, as when the site with 91% of the records refreshes first.
+
+## Outcomes under the count gate
+
+Twelve sites of 50,000 records with an outcome of 0.5% have 250 events each, and the marginals' gate needs about 400. Its margin keeps a refusal from revealing a count under the minimum, so it cannot be lowered without less noise or a larger delta.
+To see what the gate costs, I set its margin to 0 in a simulation, which is not private, and estimated 36 odds ratios of independent treatments of 5%.
+
+| Sites | Unbounded | Median interval from the moments | A fit with the whole allowance |
+|---|---|---|---|
+| 12 | 12 | 0.16 to 2.17 | Refused: a factor of 7.5 to each side |
+| 40 | 1 | 0.48 to 1.51 | Refused: a factor of 2.8 |
+
+The informative cell has 12 records at a site, and the noise floor exists to hide a cell of 10. So even without a gate, these sites give only very wide intervals.
+A gate of the fit's own would gain nothing, since the fit is then refused for its width. Only noise that is added once to the sites' total would help.
+
 ## Not built
 
 - **A sandwich variance.** It needs a second matrix in each answer, at the cost of the information's precision. The dispersion and the variance between sites stand in for it.
-- **Ordinal and multinomial links.** Binary fits of each threshold or pair of levels estimate the same odds ratios without a new release, but each takes its own share of the allowance.
-  The common odds ratio of an ordinal outcome is the thresholds' mean, weighted by p (1 - p), with the correlation that they have without covariates. It covered in all of 60 studies (seeds 301 to 360), at a margin of 0.042, where the narrowest threshold had 0.038.
+- **Ordinal and multinomial links in the kernel.** The binary fits above need no new release, but each takes its own share of the allowance, and one rare level can refuse them all.
 - **Fits of outcomes that the count gate suppresses in the marginals.** At 0.1%, nearly all small studies are refused. Selecting sites by their events could bias the result, so this needs a gate of its own.
 - **Starting from the search's family of the outcome.** With 6 strong covariates, the search's own family gave a hazard ratio 2 to 8 times narrower than a fit at a quarter of the allowance, partly because it starts near the solution.
   The fit's queries would then depend on the plan's sources, so `verify` and the rules for withheld sites would have to cover them.
