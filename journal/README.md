@@ -123,7 +123,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [site-differences](site-differences.md) | Describing variables, and finding a site that differs |
 | [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [site-history](site-history.md) | The steward's history |
-| [site-passes](site-passes.md) | The snapshot and the passes of a large site |
+| [site-passes](site-passes.md) | The snapshot and the passes of a large site, and its sample |
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [storage-growth](storage-growth.md) | Years of nightly searches |

@@ -171,7 +171,7 @@ Unpacking the complete cases in registers, fused multiply-adds and prefetching t
 Blocks of 4 by 4 products reach 146 GMAC/s against the shared engine's 115, but need more padding and spill on AVX2, so they were not adopted.
 
 A query lists each distinct feature once. The first round of a plan for 300 variables had 274 families, and 176 kB of JSON in place of 677 kB. A ledger entry holds 4 MB.
-Letting a large site answer from a keyed sample of its patients was not built.
+[A later kernel](site-passes.md#the-family-pass) skips incomplete records, and a very large site answers from a sample.
 
 ## The other changes
 

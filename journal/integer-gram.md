@@ -16,7 +16,7 @@ pooled call, so only cheaper arithmetic could help. The sums must stay exact, wi
 | Sparse features | | Not built: the features are polynomials, which are dense. B-splines need more features for the same fit |
 | Strassen on the blocks off the diagonal | 6% to 14% fewer | Not built: about 3% of the whole pooled command |
 
-No BLAS has an int16 product, and NumPy's integer `matmul` is a scalar loop. `queries/moment/panels.py` emits the inner loop as
+No BLAS has an int16 product, and NumPy's integer `matmul` is a scalar loop. `queries/moment/panels.py`, which [`numerics/products.py` has since replaced](site-passes.md), emitted the inner loop as
 portable LLVM IR (widen, multiply, add even and odd elements). LLVM turns that into `pmaddwd` or `vpdpwssd`. A test runs it
 for a generic x86-64 CPU; ARM was not tried. The number of records in a chunk follows from the largest table entry, so an
 int32 sum cannot overflow.

@@ -81,6 +81,7 @@ _MAX_COPIED_ROW_COUNT = TILE_ROW_COUNT * 7 // 8
 LOW_RESIDUAL_DIVISOR = 64
 # The integer that stands for sqrt(w h / max_variance) = 1.
 ROOT_UNIT = 16384
+_PREFETCHED_ROW_COUNT = 96
 
 MODEL_DTYPE = np.dtype(
     [
@@ -254,8 +255,11 @@ def _evaluate_terms(terms: NDArray[np.void], tile: Tile, row: int) -> tuple[Lane
     for index in range(len(terms)):
         term = terms[index]
         values = load_lanes(tile, (term.column, row))
+        # The hardware does not prefetch so many columns.
+        prefetch_memory(tile, (term.column, row + _PREFETCHED_ROW_COUNT))
         squares = values * values
-        predictor = multiply_add(values, term.coefficient, predictor)
+        if term.coefficient:
+            predictor = multiply_add(values, term.coefficient, predictor)
         score_norm = multiply_add(squares, term.score_precision, score_norm)
         information_norm = multiply_add(squares, term.information_precision, information_norm)
     return predictor, score_norm, information_norm

@@ -140,19 +140,19 @@ def _sort_hashes(
 def _select_entries(
     entries: NDArray[np.void], starts: NDArray[np.int64], partition: int, threshold: np.uint64
 ) -> None:
-    entry_count, slot_count = 0, 2
+    entry_count = 0
     for block_starts in starts:
         entry_count += block_starts[partition + 1] - block_starts[partition]
-    while slot_count < 3 * entry_count // 2 + 1:
-        slot_count *= 2
-    # An open-addressing table: the two words of a hash, and the number of its records so far.
-    slots, mask = np.zeros((slot_count, 3), np.uint64), np.uint64(slot_count - 1)
+    # An open-addressing table: the two words of a hash, and the number of its records so far. With a power
+    # of 2 as its size, one record could double the time.
+    slot_count = np.uint64(2 * entry_count + 1)
+    slots = np.zeros((2 * entry_count + 1, 3), np.uint64)
     for block_starts in starts:
         for index in range(block_starts[partition], block_starts[partition + 1]):
             first, second = entries[index].first, entries[index].second
-            slot = first & mask
+            slot = (first & np.uint64(2**32 - 1)) * slot_count >> np.uint64(32)
             while slots[slot, 2] and (slots[slot, 0] != first or slots[slot, 1] != second):
-                slot = (slot + np.uint64(1)) & mask
+                slot = (slot + np.uint64(1)) % slot_count
             number = slots[slot, 2]
             slots[slot, 0], slots[slot, 1], slots[slot, 2] = first, second, number + np.uint64(1)
             entries[index].is_selected = mix_bits(second + number * np.uint64(_GOLDEN_RATIO)) < threshold
