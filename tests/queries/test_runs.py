@@ -11,6 +11,7 @@ import pytest
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
+from fedcausal.queries.moment import run_plan
 from fedcausal.queries.moment.gram import FeatureReader
 from fedcausal.queries.moment.norm_bound import NormBound
 from fedcausal.queries.moment.run_plan import plan_runs
@@ -19,7 +20,7 @@ ROW_COUNT = 20_001
 WIDTHS = [1, 9, 2, 8, 1, 41, 3, 7, 5] * 3
 
 
-def check_gram(draw_table, scaled_share=0.0):
+def check_gram(draw_table, scaled_share=0.0, block_row_count=11_000):
     """Half of the variables have a frequent code. The second block is sorted by the first variable."""
     rng = np.random.default_rng(4)
     codes = rng.integers(12, size=(len(WIDTHS), ROW_COUNT)).astype(np.uint8)
@@ -33,7 +34,7 @@ def check_gram(draw_table, scaled_share=0.0):
     records = np.where(norms > threshold, records * np.sqrt(threshold / norms), records).astype(np.int64)
     names = [f"v{index:02d}" for index in range(len(WIDTHS))]
     reader = FeatureReader(
-        MemoryTable(dict(zip(names, codes, strict=True)), 11_000),
+        MemoryTable(dict(zip(names, codes, strict=True)), block_row_count),
         [Variable(name, "categorical", tuple(map(str, range(12)))) for name in names],
         [FeatureMap(None, table, np.arange(len(table))) for table in tables],
     )
@@ -53,6 +54,11 @@ def draw_ordinary_table(rng, shape):
 @pytest.mark.parametrize("scaled_share", [0.0, 0.1])
 def test_gram_equals_integer_arithmetic(scaled_share):
     check_gram(draw_ordinary_table, scaled_share)
+
+
+def test_gram_is_exact_in_the_larger_chunks(monkeypatch):
+    monkeypatch.setattr(run_plan, "_MAX_PADDING_SHARE", 0.0)
+    check_gram(draw_ordinary_table, block_row_count=ROW_COUNT)
 
 
 def test_chunks_shrink_until_the_largest_features_fit_int32():

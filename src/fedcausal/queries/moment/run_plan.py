@@ -27,6 +27,8 @@ Integers = NDArray[np.int64]
 
 # Skipping a rarer code saves little, and the differences from it would enlarge the sums.
 _MIN_SKIPPED_SHARE = 0.2
+# With more padding in the runs of half a chunk, a whole one is faster although it exceeds the cache.
+_MAX_PADDING_SHARE = 0.4
 # In multiply-adds of the dense kernel: adding a feature to a run, and sorting and copying a variable's value.
 _ADDITION_COST, _VALUE_COST = 2.0, 150.0
 
@@ -45,7 +47,7 @@ def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -
     The kernel must omit each record that has a feature beyond MAX_MAGNITUDE.
     """
     tables = [table.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE) for table in tables]
-    sample = sample[:, :CHUNK_ROW_COUNT]
+    sample = sample[:, : CHUNK_ROW_COUNT // 2]
     histograms = [np.bincount(codes) for codes in sample]
     run_counts = [-(-counts // RUN_LENGTH) for counts in histograms]
     skipped_codes = [
@@ -72,6 +74,12 @@ def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -
         [*order, carrier],
         [*(skipped_codes[index] for index in order), NO_CODE],
     )
+    padding = sum(int(counts.sum()) * RUN_LENGTH for counts in run_counts) - sample.size
+    skipped_count = sum(
+        int(item[code : code + 1].sum()) for item, code in zip(histograms, skipped_codes, strict=True)
+    )
+    if padding > _MAX_PADDING_SHARE * (sample.size - skipped_count):
+        program = program._replace(chunk_row_count=CHUNK_ROW_COUNT)
     starts = program.variables["first_column"]
     columns = [
         start + np.arange(width) for start, width in zip(starts[np.argsort(order)], widths, strict=True)

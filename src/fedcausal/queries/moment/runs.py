@@ -31,8 +31,8 @@ PANEL_WIDTH = 32
 RUN_LENGTH = 16
 # The largest feature whose sum over a run fits int16.
 MAX_MAGNITUDE = (2**15 - 1) // RUN_LENGTH
-# A chunk's panel must fit the second-level cache.
-CHUNK_ROW_COUNT = 8192
+# The panel of a chunk of half this size fits the second-level cache. A whole one has fuller runs.
+CHUNK_ROW_COUNT = 16384
 # The features that one lookup copies. The segments in a panel's last columns share one slot.
 SEGMENT_WIDTH = 8
 LAST_SLOT = PANEL_WIDTH - SEGMENT_WIDTH
@@ -63,6 +63,7 @@ class RunProgram(NamedTuple):
     segment_starts: NDArray[np.intp]
     # By (segment, code, feature).
     lookups: NDArray[np.int16]
+    chunk_row_count: int = CHUNK_ROW_COUNT // 2
 
 
 class Workspace(NamedTuple):
@@ -190,7 +191,7 @@ def add_block(
     program, codes, is_omitted, workspace = borrow_arrays((program, codes, is_omitted, workspace))
     start = 0
     while start < codes.shape[1]:
-        row_count = min(CHUNK_ROW_COUNT, codes.shape[1] - start)
+        row_count = min(program.chunk_row_count, codes.shape[1] - start)
         # With features within MAX_MAGNITUDE, 256 records always fit.
         while not _sort_rows(program, codes, start, row_count, workspace):
             row_count //= 2
