@@ -1,6 +1,6 @@
 # A season within the noise of the profiles is separated
 
-**Symptom.** With 24,000 records, a season of amplitude 0.5 in a variable that a fifth of them have is `separated` from its date, with a bound that covers only the date's polynomials.
+**Symptom.** With 24,000 records, a season of amplitude 0.5 in a variable that a fifth of them have is `separated` from its date. Its bound covers the season, unless the date has a profile at too few sites.
 
 **Cause.** The profiles get 4% of the price, and no test has a shape that they do not show. [The periodogram](../false-separations.md#seasons) lowered the z-score that this needs from about 8 to 5.6.
 

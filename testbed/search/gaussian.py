@@ -83,6 +83,7 @@ class GaussianTester:
             subgroup_shares=np.ones((count, count)),
             mean_shifts=np.zeros((count, count)),
             square_correlations=np.zeros((count, count)),
+            undetected_effects=np.zeros((count, count)),
             row_counts=np.full(len(is_held), _ROW_COUNT),
         )
 

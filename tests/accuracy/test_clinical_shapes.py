@@ -180,6 +180,15 @@ def test_season_in_sparse_variables_is_rarely_separated():
     assert errors.count({}) >= 4
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_bound_covers_a_season_that_the_profiles_cannot_show(seed):
+    graph = search_case(create_sparse_season_case(), (8000,) * 3, seed).graph
+    bounds = {(item.x, item.y): item.effect_upper for item in graph.separated}
+    # The correlations of the two effects with the cosine.
+    assert bounds.get(("time", "x"), 1) > 0.333 and bounds.get(("time", "y"), 1) > 0.174
+    assert bounds["other0", "other1"] < 0.1
+
+
 def test_variables_of_one_subgroup_are_not_adjacent_through_their_common_causes():
     def generate_columns(rng, row_count, site_index):
         (age, bmi), is_pregnant = rng.normal(size=(2, row_count)), rng.random(row_count) < 0.18

@@ -79,7 +79,10 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A test shows no dependence, but a notable edge is still too likely."""
-    limit = find_probability_limit(evidence.summary, evidence.test_columns, evidence.edge_probabilities)
+    limit = parameters.MAX_EDGE_PROBABILITY
+    # The probabilities are calibrated on additive effects. Their sum overstates the misses of tables.
+    if not evidence.tester.has_tables:
+        limit = find_probability_limit(evidence.summary, evidence.test_columns, evidence.edge_probabilities)
     for x, y in np.argwhere(evidence.edge_probabilities >= limit).tolist():
         test = evidence.tests[x, y]
         # Its inputs separate a derived variable without any measurement, so only the order can be wrong.
@@ -215,6 +218,8 @@ def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             # From the subgroup's mean, in standard deviations: a little beyond level 0, or to an
             # extreme value.
             distance = 1.2 * summary.prevalences[x] / summary.deviations[x] if summary.is_binary(x) else 2.0
+            # Among the records with y, the subgroup's mean can differ.
+            distance += summary.mean_shifts[x, y]
             margins[summary.selectors[x], y] += abs(test.effect) * test.slope_ratio * distance
             keys[summary.selectors[x], y].append(test.key)
     for pair, margin in margins.items():

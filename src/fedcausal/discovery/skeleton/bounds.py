@@ -17,6 +17,9 @@ def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict
         evidence.hidden_effects.tolist(),
         np.sqrt(evidence.residual_variances).tolist(),
     )
+    undetected_effects = np.maximum(
+        evidence.summary.undetected_effects, evidence.summary.undetected_effects.T
+    ).tolist()
     shaped = set(filter(evidence.summary.has_shapes, evidence.order))
     summary, bounds, reversed_keys = evidence.summary, dict[Pair, float](), list[TestKey]()
     for (x, y), test in separations.items():
@@ -36,7 +39,7 @@ def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict
             # No profile measures the annual harmonics of a long date, so their error is 1.
             bound = max(bound, effect + parameters.INDEPENDENT_Z * error * (error < 1))
         # Conditioners that predict x shrink the partial correlation of its edge.
-        bounds[x, y] = min(float(bound / deviations[y][x]), 1.0)
+        bounds[x, y] = min(max(float(bound / deviations[y][x]), undetected_effects[x][y]), 1.0)
     for key, test in zip(reversed_keys, evidence.tester.run_tests(reversed_keys), strict=True):
         bounds[key.y, key.x] = test.upper
     return bounds

@@ -26,6 +26,8 @@ _TREND_FREQUENCY_COUNT = 24
 _SINGULAR_VALUE_MARGIN = 3.0
 # Pure noise in 100 variables has a higher peak with a probability of about 0.002.
 _MIN_PEAK_NORM = 5.6
+# The noise rarely lowers a peak by more than this.
+_MISSED_PEAK_Z = 2.0
 # In half periods over the range. A cubic follows a slower wave.
 _MIN_SINUSOID_FREQUENCY = 4
 
@@ -56,8 +58,19 @@ class LearnedShapes(NamedTuple):
     # Shape (function, variable): the correlation with each variable's first slot. `errors` is by variable.
     correlations: Floats
     errors: Floats
+    # The records of the sites that released a profile of the variable.
+    row_count: float
     # The last functions are annual harmonics. No profile has measured their correlations, which are set to 0.
     has_harmonics: bool = False
+
+    @property
+    def is_empty(self) -> bool:
+        return not len(self.correlations)
+
+    @property
+    def undetected_effects(self) -> Floats:
+        """By variable: the correlation with a sine wave below which the profiles may not show that wave."""
+        return np.minimum((_MIN_PEAK_NORM + _MISSED_PEAK_Z) * self.errors, 1)
 
     def create_splines(self, variable_name: str) -> list[Spline]:
         harmonics = list_season_features(variable_name, _HARMONIC_COUNT) if self.has_harmonics else []
@@ -65,7 +78,7 @@ class LearnedShapes(NamedTuple):
 
 
 def learn_shapes(profiles: Sequence[Profile], is_date: bool = False) -> LearnedShapes | None:
-    """Return the principal components of the profiles beyond a cubic, or None if all are within the noise.
+    """Return the principal components of the profiles beyond a cubic, as far as they exceed the noise.
 
     A date with more seasons than its profiles resolve also gets the annual harmonics.
     """
@@ -76,16 +89,15 @@ def learn_shapes(profiles: Sequence[Profile], is_date: bool = False) -> LearnedS
     count = max(profile.frequency_count for profile in profiles)
     if not is_date or upper - lower <= _MAX_RESOLVED_DAY_COUNT:
         return _find_components(profiles, lower, upper, count)
-    size = len(profiles[0].noises)
-    shapes, correlations, errors, _ = _find_components(
-        profiles, lower, upper, _TREND_FREQUENCY_COUNT
-    ) or LearnedShapes(Shapes(lower, upper, np.zeros((0, count))), np.zeros((0, size)), np.ones(size))
-    return LearnedShapes(shapes, np.pad(correlations, ((0, 2 * _HARMONIC_COUNT), (0, 0))), errors, True)
+    trend = _find_components(profiles, lower, upper, _TREND_FREQUENCY_COUNT)
+    return trend._replace(
+        correlations=np.pad(trend.correlations, ((0, 2 * _HARMONIC_COUNT), (0, 0))),
+        errors=np.ones_like(trend.errors) if trend.is_empty else trend.errors,
+        has_harmonics=True,
+    )
 
 
-def _find_components(
-    profiles: Sequence[Profile], lower: float, upper: float, count: int
-) -> LearnedShapes | None:
+def _find_components(profiles: Sequence[Profile], lower: float, upper: float, count: int) -> LearnedShapes:
     """Use the first `count` frequencies over the range from `lower` to `upper`."""
     cosines = Shapes(lower, upper, np.eye(count))
     weighted_sums, precisions = np.zeros((count, 1)), np.full(1, 1e-12)
@@ -105,13 +117,12 @@ def _find_components(
     coefficients = _find_principal_axes(z_scores)
     if not len(coefficients):
         coefficients = _find_sinusoid(z_scores, cosines._replace(coefficients=whitening))
-    if not len(coefficients):
-        return None
     errors = 1 / np.sqrt(precisions)
     return LearnedShapes(
         cosines._replace(coefficients=multiply(coefficients, whitening)),
         multiply(coefficients, z_scores) * errors,
         errors,
+        float(sum(profile.row_counts.sum() for profile in profiles)),
     )
 
 

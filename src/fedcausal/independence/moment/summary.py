@@ -62,6 +62,8 @@ class Summary:
     mean_shifts: Floats
     # Shape (variable, variable): the absolute correlation of their quadratics, or 0 if it is not credible.
     square_correlations: Floats
+    # Shape (variable, variable): the effect of a season of the first that no profile or test would show.
+    undetected_effects: Floats
     # By stratum.
     row_counts: Floats
     results: ResultCache = field(default_factory=ResultCache, init=False, repr=False, compare=False)
@@ -175,6 +177,7 @@ class Summary:
             self.subgroup_shares[cells],
             self.mean_shifts[cells],
             self.square_correlations[cells],
+            self.undetected_effects[cells],
             self.row_counts,
         )
 
@@ -268,6 +271,12 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
             level_counts[variable] += marginal.level_counts
             marginals[variable].append(marginal)
     subgroup_shares = (applicable_counts + 1) / (pair_counts.sum(axis=0) + 1)
+    undetected_effects = np.zeros((size, size))
+    for variable, shapes in learned.items():
+        # At a small site, the noise can make any variable look flat.
+        if shapes.is_empty and 2 * shapes.row_count > pair_counts[:, variable, variable].sum():
+            undetected_effects[variable] = shapes.undetected_effects
+    learned = {variable: shapes for variable, shapes in learned.items() if not shapes.is_empty}
 
     pool = CorrelationPool(engine.moments, engine.slot_counts, engine.pool)
     order_correlations = _insert_shapes(
@@ -310,6 +319,7 @@ def build_summary(engine: "TestEngine", learned: Mapping[int, LearnedShapes]) ->
         subgroup_shares,
         shift_sums / (pair_counts.sum(axis=0) + 1),
         engine.square_correlations,
+        undetected_effects,
         np.array([moments.record_count for moments in engine.moments]),
     )
 
@@ -336,7 +346,7 @@ def _insert_shapes(
     """Insert each variable's shapes after its first feature."""
     starts, matrix, errors = correlations
     first_slots = np.concatenate([rows[:, 0] for rows in directions])
-    for variable, (_, values, value_errors, _) in learned.items():
+    for variable, (_, values, value_errors, *_) in learned.items():
         owners = np.repeat(np.arange(len(directions)), np.diff(starts))
         indices = [starts[variable] + 1] * len(values)
         rows = (values * np.sqrt(subgroup_shares.diagonal()))[:, owners] * first_slots
