@@ -19,13 +19,14 @@ is 202 with an UploadReceipt until the leader has the whole body, and then the u
 """
 
 from datetime import date
-from typing import Annotated, Literal, TypeVar
+from functools import lru_cache
+from typing import Annotated, Literal, TypeVar, cast
 
 import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price, Purpose
@@ -155,10 +156,14 @@ class OfferedExport(msgspec.Struct, frozen=True):
     def is_defined_by(self, dictionary: Dictionary) -> bool:
         if any(find_study_mismatch(dictionary.study_digest, item.extraction) for item in self.cohorts):
             return False
-        names = self.definitions.names
-        return (
-            set(names).issubset(dictionary.names) and dictionary.select_definitions(names) == self.definitions
-        )
+        return _has_definitions(dictionary, self.definitions)
+
+
+# A search checks every site's exports at each of its steps.
+@lru_cache(2048)
+def _has_definitions(dictionary: Dictionary, definitions: Dictionary) -> bool:
+    names = definitions.names
+    return set(names).issubset(dictionary.names) and dictionary.select_definitions(names) == definitions
 
 
 class OfferedPopulation(msgspec.Struct, frozen=True):
@@ -516,23 +521,34 @@ class Submission(msgspec.Struct, frozen=True):
 
 
 class _RawKey(msgspec.Struct):
+    site: str
+    cohort_id: str
     query: msgspec.Raw
 
 
 class _RawAnswer(msgspec.Struct):
     key: _RawKey
+    body: bytes
+    signature: bytes
+    format_version: int = ANSWER_FORMAT_VERSION
 
 
 class _RawChargedAnswer(msgspec.Struct):
     answer: _RawAnswer
+    salt: _Bytes32
 
 
 class _RawSubmission(msgspec.Struct):
-    """The encoded queries of a `Submission`."""
+    """A `Submission` whose queries are still encoded."""
 
     answers: Annotated[tuple[_RawChargedAnswer, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
+    refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 
+_QUERY_DECODER: msgspec.msgpack.Decoder[Query] = msgspec.msgpack.Decoder(Query)
+# Every site repeats the same query of a round, which can take 50 ms to decode.
+_decode_large_query = lru_cache(2)(_QUERY_DECODER.decode)
+_MIN_CACHED_QUERY_BYTES = 4096
 _Message = TypeVar("_Message")
 
 
@@ -543,17 +559,26 @@ def encode_message(message: msgspec.Struct) -> bytes:
 def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
     try:
         if message_type is Submission:
-            _check_query_size(content)
+            return cast(_Message, _decode_submission(content))
         return msgspec.msgpack.decode(content, type=message_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"malformed {message_type.__name__} message: {error}") from error
 
 
-def _check_query_size(content: bytes) -> None:
+def _decode_submission(content: bytes) -> Submission:
     """A decoded query can take 40 times its size. The answers of a `Submission` belong to one batch."""
-    answers = msgspec.msgpack.decode(content, type=_RawSubmission).answers
-    if (byte_count := sum(len(item.answer.key.query) for item in answers)) > MAX_BATCH_BYTES:
+
+    def decode_answer(raw: _RawAnswer) -> SignedAnswer:
+        is_large = len(raw.key.query) >= _MIN_CACHED_QUERY_BYTES
+        query = (_decode_large_query if is_large else _QUERY_DECODER.decode)(bytes(raw.key.query))
+        key = AnswerKey(raw.key.site, raw.key.cohort_id, query)
+        return SignedAnswer(key, raw.body, raw.signature, raw.format_version)
+
+    submission = msgspec.msgpack.decode(content, type=_RawSubmission)
+    if (byte_count := sum(len(item.answer.key.query) for item in submission.answers)) > MAX_BATCH_BYTES:
         raise InputError(f"the submission's queries have {byte_count} bytes; the limit is {MAX_BATCH_BYTES}")
+    answers = tuple(ChargedAnswer(decode_answer(item.answer), item.salt) for item in submission.answers)
+    return Submission(answers, submission.refusals)
 
 
 def compute_dictionary_digest(dictionary: Dictionary) -> str:

@@ -67,6 +67,8 @@ class Node:
         self.web_urls = {self.settings.replica_id: web_listener.url} if web_listener else {}
         # A sign-in needs no credential, and makes the leader send requests to the provider.
         self.sign_in_slots = asyncio.Semaphore(_MAX_SIGN_IN_COUNT)
+        # For the chunks of large request bodies. Each has up to 256 kB, which take about 1 ms.
+        self.chunk_slots = asyncio.Semaphore(4)
         self.write_pacer = WritePacer()
         # By an endpoint's role. Clients probe a replica while their reads wait, so each has its own queue.
         self.read_admissions = {"viewer": ReadAdmission(), "monitor": ReadAdmission()}

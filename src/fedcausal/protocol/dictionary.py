@@ -1,6 +1,7 @@
 """The variable dictionary that all sites of a study share."""
 
 import graphlib
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import cached_property
 from typing import Annotated, Literal
@@ -206,7 +207,8 @@ def _check_declarations(dictionary: Dictionary) -> None:
             raise ValueError(
                 "derivations, subgroups and tiers must name distinct variables, in ascending order"
             )
-    causes: dict[str, list[str]] = {name: [] for name in variables}
+    # Only declared variables enter the sort, since a leader checks the dictionaries of all offers at once.
+    causes: dict[str, list[str]] = defaultdict(list, {tier.name: [] for tier in dictionary.tiers})
     for derivation in dictionary.derivations:
         if not 0 < len(derivation.inputs) == len(set(derivation.inputs) & variables.keys()):
             raise ValueError(f"the inputs of {derivation.name!r} must be distinct variables")

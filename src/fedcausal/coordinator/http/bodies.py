@@ -14,6 +14,8 @@ from fedcausal.coordinator.sites.uploads import Upload
 from fedcausal.protocol.errors import InputError, UnavailableError
 
 _BODY_IDLE_TIMEOUT = 30.0
+# A body is read at once up to this size, and from there on in turn with the others.
+_UNPACED_BYTES = 32 << 10
 
 
 class BodyTooLargeError(InputError):
@@ -39,25 +41,28 @@ def decode_body(endpoint: Endpoint[Any, Any], body: bytes) -> Any:
         raise InputError(f"malformed {endpoint.request_type.__name__}: {str(error)[:500]}") from error
 
 
-async def read_body(request: Request, max_bytes: int) -> bytes:
-    return b"".join([data async for data in stream_body(request, max_bytes)])
+async def read_body(request: Request, max_bytes: int, slots: asyncio.Semaphore) -> bytes:
+    return b"".join([data async for data in stream_body(request, max_bytes, slots)])
 
 
-async def receive_chunk(request: Request, max_bytes: int, service: SiteService, site: str) -> Upload:
+async def receive_chunk(
+    request: Request, max_bytes: int, slots: asyncio.Semaphore, service: SiteService, site: str
+) -> Upload:
     """Add the request's body to its upload. What has arrived is kept even if the request breaks off."""
     chunk: site_messages.UploadChunk = decode_query(request, site_messages.UploadChunk)
     if chunk.size > max_bytes:
         raise BodyTooLargeError(max_bytes)
     upload = service.uploads.open_upload(site, request.url.path, chunk, service.clock.get_time())
     offset = chunk.offset
-    async for data in stream_body(request, max_bytes):
+    async for data in stream_body(request, max_bytes, slots):
         if upload.write_bytes(offset, data, now := service.clock.get_time()):
             service.queues[site].record_upload_progress(now)
         offset += len(data)
     return upload
 
 
-async def stream_body(request: Request, max_bytes: int) -> AsyncIterator[bytes]:
+async def stream_body(request: Request, max_bytes: int, slots: asyncio.Semaphore) -> AsyncIterator[bytes]:
+    """`slots` bounds the chunks of all requests in one iteration of the loop, which consensus shares."""
     if int(request.headers.get("Content-Length", 0)) > max_bytes:
         raise BodyTooLargeError(max_bytes)
     stream, byte_count = request.stream(), 0
@@ -72,4 +77,8 @@ async def stream_body(request: Request, max_bytes: int) -> AsyncIterator[bytes]:
         byte_count += len(data)
         if byte_count > max_bytes:
             raise BodyTooLargeError(max_bytes)
+        if data and byte_count > _UNPACED_BYTES:
+            # No slot is held during a read, so a slow sender delays nobody else.
+            async with slots:
+                await asyncio.sleep(0)
         yield data

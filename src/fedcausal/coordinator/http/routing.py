@@ -189,12 +189,14 @@ async def _call_handler(operation: Operation, context: Context, request: Request
         _record_content(endpoint, context.audit, request.scope["query_string"])
     elif endpoint.role == "site" and request.query_params:
         service = context.node.get_leader().site_service
-        upload = await receive_chunk(request, max_bytes, service, context.caller)
+        upload = await receive_chunk(request, max_bytes, context.node.chunk_slots, service, context.caller)
         if not upload.is_complete:
             return _build_site_response(site_messages.UploadReceipt(len(upload.content)), 202)
         arguments = [decode_body(endpoint, await asyncio.to_thread(upload.read_body))]
     else:
-        arguments = [decode_body(endpoint, body := await read_body(request, max_bytes))]
+        arguments = [
+            decode_body(endpoint, body := await read_body(request, max_bytes, context.node.chunk_slots))
+        ]
         _record_content(endpoint, context.audit, body)
     if _is_client_write(operation):
         context.write_request = _build_write_request(context, request, arguments)
@@ -286,7 +288,8 @@ async def _forward_request(
     url, max_bytes = f"{leader_url}{request.scope['raw_path'].decode()}", operation.max_body_bytes
     # A site's body can be large, and the leader keeps the part of an upload that has arrived.
     is_site = operation.endpoint.role == "site"
-    body = stream_body(request, max_bytes) if is_site else await read_body(request, max_bytes)
+    source = request, max_bytes, node.chunk_slots
+    body = stream_body(*source) if is_site else await read_body(*source)
     if isinstance(body, bytes) and operation.endpoint.request_type:
         _record_content(operation.endpoint, audit, body)
     parameters = dict(request.query_params) if is_site else None
