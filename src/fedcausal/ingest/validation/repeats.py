@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.blocks import count_pass_threads, map_blocks, sample_rows
-from fedcausal.ingest.digest import hash_rows
+from fedcausal.ingest.digest import hash_records
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.table import CohortTable, Column, find_missing
 
@@ -113,15 +113,20 @@ def _select_independent_columns(columns: list[Column]) -> list[int]:
 
 def _hash_order(column: Column) -> bytes:
     """Return a digest that is equal for columns with the same or the reverse order."""
-    values = np.where(find_missing(column), np.nan, column)
-    ranks = (np.unique(signed, return_inverse=True)[1].astype(np.int32) for signed in (values, -values))
-    return min(hashlib.sha256(part.tobytes()).digest() for part in ranks)
+    if column.dtype == np.uint8:
+        ranks = (np.cumsum(np.bincount(column) > 0, dtype=np.int32) - 1).take(column)
+    else:
+        ranks = np.unique(column, return_inverse=True)[1].astype(np.int32)
+    # A missing value is last in both orders.
+    is_missing = find_missing(column)
+    reverse_ranks = np.where(is_missing, ranks, ranks.max() - np.int32(is_missing.any()) - ranks)
+    return min(hashlib.sha256(part.tobytes()).digest() for part in (ranks, reverse_ranks))
 
 
 def _hash_halves(columns: list[Column]) -> _Hashes:
     # Both halves get the same number of continuous variables, which tell patients apart best.
     ordered = sorted(columns, key=lambda column: column.itemsize)
-    first, second = hash_rows(ordered[0::2])[0], hash_rows(ordered[1::2])[1]
+    first, second = hash_records(ordered[0::2])[0], hash_records(ordered[1::2])[1]
     return np.stack([first + second, first, second])
 
 

@@ -17,13 +17,11 @@ records that nobody has chosen to collide.
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.digest import canonicalize_word, mix_bits
+from fedcausal.ingest.digest import hash_records, mix_bits
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable
-from fedcausal.numerics.columns import convert_address, list_addresses
 from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.queries.selection import Samples, SelectedTable
@@ -31,9 +29,6 @@ from fedcausal.queries.selection import Samples, SelectedTable
 # Records are numbered in partitions, by the highest byte of their hash, so that each hash table is small.
 _PARTITION_COUNT, _PARTITION_SHIFT = 256, 56
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
-_HASH_SEEDS = (0xA4093822299F31D0, 0x082EFA98EC4E6C89)
-# The hashes of this many rows stay in the first-level cache.
-_TILE_ROW_COUNT = 1024
 _ENTRY_DTYPE = np.dtype([("first", "u8"), ("second", "u8"), ("row", "u2"), ("is_selected", "?")])
 
 
@@ -68,9 +63,7 @@ def _draw_rows(
     starts = np.empty((table.block_count, _PARTITION_COUNT + 1), np.int64)
 
     def add_block(block_index: int) -> None:
-        columns = table.read_block(block_index, names)
-        addresses = list_addresses(sorted(columns, key=lambda column: column.itemsize))
-        first, second = _hash_records(addresses, len(columns[0]))
+        first, second = hash_records(table.read_block(block_index, names))
         _sort_hashes(first, second, block_index * BLOCK_ROW_COUNT, entries, starts[block_index])
 
     def select_partition(partition: int) -> None:
@@ -83,35 +76,6 @@ def _draw_rows(
         list(pool.map(add_block, range(table.block_count)))
         list(pool.map(select_partition, range(_PARTITION_COUNT)))
         return list(pool.map(list_rows, range(table.block_count)))
-
-
-@compile_kernel
-def _hash_records(addresses: NDArray[np.intp], row_count: int) -> NDArray[np.uint64]:
-    """Like `digest.hash_rows`, but four times as fast, since it packs the values into 64-bit words."""
-    hashes, words = np.empty((2, row_count), np.uint64), np.zeros(_TILE_ROW_COUNT, np.uint64)
-    for start in range(0, row_count, _TILE_ROW_COUNT):
-        count, word_size = min(_TILE_ROW_COUNT, row_count - start), 0
-        first, second = hashes[0, start : start + count], hashes[1, start : start + count]
-        for row in range(count):
-            first[row], second[row] = np.uint64(_HASH_SEEDS[0]), np.uint64(_HASH_SEEDS[1])
-        for index in range(len(addresses)):
-            size = addresses[index, 1]
-            pointer = convert_address(addresses[index, 0] + start * size)
-            if size == 1:
-                codes = numba.carray(pointer, count, np.uint8)
-                for row in range(count):
-                    words[row] = words[row] << np.uint64(8) | np.uint64(codes[row])
-            else:
-                values = numba.carray(pointer, count, np.uint32)
-                for row in range(count):
-                    words[row] = words[row] << np.uint64(32) | canonicalize_word(np.uint64(values[row]))
-            word_size += size
-            if index + 1 == len(addresses) or word_size + addresses[index + 1, 1] > 8:
-                for row in range(count):
-                    first[row] = mix_bits(first[row] + words[row])
-                    second[row], words[row] = mix_bits(second[row] ^ words[row]), 0
-                word_size = 0
-    return hashes
 
 
 @compile_kernel
