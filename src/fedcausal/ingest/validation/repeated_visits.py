@@ -46,12 +46,14 @@ def check_repeated_visits(table: CohortTable) -> None:
     if len(names) <= _MIN_STABLE_VARIABLE_COUNT:
         return
     ranks = np.stack(rank_columns, axis=1)
+    # Twice a rank among half a block's rows fits 16 bits, which NumPy sorts in linear time.
+    sort_keys = [(2 * column).astype(np.uint16) for column in rank_columns]
     random_distances = abs(np.diff(ranks, axis=0)).mean(axis=0)
     for start_index in start_indices:
         key = [start_index]
         while len(key) <= _MAX_KEY_VARIABLE_COUNT:
             complete_rows = np.flatnonzero(np.all([masks[index] for index in key], axis=0))
-            ratios = _compute_within_ratios(ranks, complete_rows, key, random_distances)
+            ratios = _compute_within_ratios(ranks, sort_keys, complete_rows, key, random_distances)
             if np.isinf(ratios).all():
                 break
             stable = np.flatnonzero(ratios <= _MAX_WITHIN_RATIO).tolist()
@@ -66,7 +68,11 @@ def check_repeated_visits(table: CohortTable) -> None:
 
 
 def _compute_within_ratios(
-    ranks: NDArray[np.float32], rows: NDArray[np.intp], key: list[int], random_distances: NDArray[np.float32]
+    ranks: NDArray[np.float32],
+    sort_keys: list[NDArray[np.uint16]],
+    rows: NDArray[np.intp],
+    key: list[int],
+    random_distances: NDArray[np.float32],
 ) -> NDArray[np.floating]:
     """Group `rows` by the columns `key`. Return each column's distance within groups over that between them.
 
@@ -74,10 +80,10 @@ def _compute_within_ratios(
     is in `key`, gets infinity. So does every column if too few groups have several rows.
     """
     ratios = np.full(ranks.shape[1], np.inf)
-    key_ranks = ranks[:, key][rows]
-    order = np.lexsort(key_ranks.T)
+    key_ranks = np.array([sort_keys[index].take(rows) for index in key])
+    order = np.lexsort(key_ranks)
     rows = rows[order]
-    starts = np.flatnonzero(np.r_[True, np.diff(key_ranks[order], axis=0).any(axis=1)])
+    starts = np.flatnonzero(np.r_[True, np.diff(key_ranks.take(order, axis=1)).any(axis=0)])
     # A frequent value, such as 0 for every omitted test, must not outweigh the other groups.
     pair_counts = np.minimum(np.diff(starts, append=len(rows)) - 1, _MAX_GROUP_PAIR_COUNT)
     groups = np.flatnonzero(pair_counts > 0)
