@@ -1,6 +1,7 @@
 """Accepts the API's connections, and keeps idle ones from using up the process's file descriptors."""
 
 import asyncio
+import itertools
 import logging
 import resource
 import socket
@@ -13,6 +14,8 @@ logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT = 30.0
 _ACCEPT_RETRY_DELAY = 1.0
+# Of the event loop. Under load one takes 20 ms, and a failed replica's clients all connect at once.
+_MAX_ACCEPTS_PER_ITERATION = 8
 # Each connection has a TLS buffer of 256 kB.
 _MAX_CONNECTION_COUNT = 4096
 
@@ -78,7 +81,7 @@ async def accept_connections(
 
     listener.setblocking(False)
     try:
-        while True:
+        for attempt_number in itertools.count(1):
             try:
                 connection, _ = listener.accept()
             except BlockingIOError:
@@ -100,7 +103,8 @@ async def accept_connections(
                 handshakes[handshake] = None
                 handshake.add_done_callback(lambda task: handshakes.pop(task, None))
             # Other tasks must run while connections keep arriving.
-            await asyncio.sleep(0)
+            if not attempt_number % _MAX_ACCEPTS_PER_ITERATION:
+                await asyncio.sleep(0)
     finally:
         for handshake in handshakes:
             handshake.cancel()
