@@ -22,7 +22,7 @@ and the replicas and one site between a fit's rounds. Then, for 200 s and three 
 | Promise | Source | Check | Result |
 |---|---|---|---|
 | P1 to P12 | guarantees.md | The checker | Held. It had one plan, and no fit |
-| A graph equals `reference --roster-from`, and passes `verify` | guarantees.md, issue 31 | The first graph of each of the 16 roster versions, with 82 fits in the bundles. The later graphs of a version had the same edges | Held |
+| A graph equals `reference --roster-from`, and passes `verify` | guarantees.md, and the requirements | The first graph of each of the 16 roster versions, with 82 fits in the bundles. The later graphs of a version had the same edges | Held |
 | A cohort answers each round once, and a failure charges no other site | rosters.md | The replicated ledgers: no query twice, and 7 charges and exactly rho 0.03125 for each export | Held |
 | A failed leader or site causes no second charge for a fit | effects.md | No query twice, and no site paid more than the sum of the fits' prices | Held |
 | Refreshed sites keep their previous export until the due ones have refreshed, or for 14 days | rosters.md | A partition at the change of quarter: once healed, and once past day 14 | Held |

@@ -1,6 +1,6 @@
 # The offer showed the columns of a one-patient addition
 
-**Found by** an independent test of recorded releases, by a model (records 7).
+**Found by** an independent test of recorded releases, by a model.
 
 **Symptom.** Any analyst read that the night's only patient had a viral load and a pregnancy test.
 

@@ -1,6 +1,6 @@
 # The limit was 399 additions
 
-**Found by** an independent test of untried leads, by a model (leads 18).
+**Found by** an independent test of untried leads, by a model.
 
 **Symptom.** The 400th was refused.
 

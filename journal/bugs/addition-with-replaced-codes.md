@@ -1,6 +1,6 @@
 # An addition was stored with a replaced dictionary's codes
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 4).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** An `--add` that overlapped a refresh had its levels reversed, and an effect of 1.4 was shown as 0.01.
 

@@ -1,6 +1,6 @@
 # `cluster archive` lost evidence
 
-Found by independent tests of the operator's tools, by a model (operator 1, 2 and 12; leads 4 and 16), and known in part (K4).
+Found by independent tests of the operator's tools, by a model, and known in part.
 
 **Symptoms.** The command deleted a search whose bundle lacked a site's answers: after `--no-evidence`, after a restore, or while a site recovered.
 It overwrote a complete bundle with such a one. Its `graph.json` could differ from the bundle's. It did not sync the parents of new directories,

@@ -1,6 +1,6 @@
 # A dependence at a few sites became an edge
 
-Known (K11). An independent test of a registry, by a model, added the case of two referral centres.
+Known. An independent test of a registry, by a model, added the case of two referral centres.
 
 **Symptoms.** An artefact at two of five sites or at one of two, and selection at two cancer centres, gave `adjacent` edges with support 1.0.
 

@@ -1,6 +1,6 @@
 # A byte order mark under another encoding lost the first variable
 
-Report: leads 13. Found by an independent test of earlier leads, by a model.
+Found by an independent test of earlier leads, by a model.
 
 **Symptom.** 7 of 8 variables were frozen.
 

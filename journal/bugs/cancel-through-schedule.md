@@ -1,6 +1,6 @@
 # Any analyst could cancel another's scheduled search
 
-**Found by** two independent tests, each by a model (clients 7, core 9).
+**Found by** two independent tests, each by a model.
 
 **Symptom.** Bob replaced Alice's schedule, and could then cancel its running search, while Alice could not.
 

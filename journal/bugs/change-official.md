@@ -1,6 +1,6 @@
 # `--change-official` was ignored, or outlived its search
 
-**Found by** independent tests of the core and of the web app, each by a model (core 10, app 5).
+**Found by** independent tests of the core and of the web app, each by a model.
 
 **Symptoms.** Repeating a demoted search's id with the option exited with 0 and changed nothing. A cancelled search left the official settings changed,
 so that a search with the official graph's own settings ran as exploratory.

@@ -1,6 +1,6 @@
 # A redefined variable was released without approval
 
-**Found by** an independent test of the operator's tools, by a model (operator 7).
+**Found by** an independent test of the operator's tools, by a model.
 
 **Symptom.** After `set-dictionary` changed a variable's levels or bounds, a routine `snapshot` released it.
 

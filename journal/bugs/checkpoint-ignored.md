@@ -1,6 +1,6 @@
 # A running site ignored a new checkpoint, and overspent
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 2).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** Answers of rho 0.279 were released under a budget of 0.2.
 

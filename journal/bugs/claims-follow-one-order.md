@@ -1,6 +1,6 @@
 # Another draw of the noise reversed claims with full support
 
-Found by an independent test of a registry, by a model (registry 1), and known in part (K6, K7, K15, K17, K42, K43).
+Found by an independent test of a registry, by a model, and known in part.
 
 **Symptoms.** Eight registries had 22 reversals between two draws, such as `age o-> creatinine` and `creatinine --> age`.
 
@@ -16,13 +16,13 @@ separates the useful ones. New rivals every night changed up to 24% of the marks
 `rival-removes-nightly-marks.md` has the rest of that cost. Letting rivals withdraw strong edges left 10 of a dense graph's 83 edges unresolved.
 
 **Open at 0.4.0.** `local-optimum-gives-wrong-marks.md`, `overlap-gives-false-adjacent-edge.md` and `true-edges-graded-doubtful.md` have the later fixes. Each had an expected failure in `tests/accuracy/test_known_errors.py` or `tests/discovery/test_imperfect_tests.py`.
-- K6: `test_another_noise_draw_reverses_no_claim` in `tests/accuracy/test_known_instability.py` shows it. Among five draws, 5 of about 60 random networks of 15 variables and 75,000 rows had a reversal.
-- K7: a near cancellation on three variables has the distribution of a collider, so no method can tell them apart.
-- K42: two graphs fit equally, and no rival disputes the published one.
-- K15: not attempted. K17: support is still not a probability.
-- K6's two traced causes, the choice of the site to leave out and a chance cancellation in a regression, are narrowed by the new checks, but its seeds were not rerun.
-- K43 did not reproduce: the restored tests in `tests/independence/test_pair_flags.py` pass, because the first set of a pair is its parents. No code clears the flag.
+- Another noise draw can reverse a claim: `test_another_noise_draw_reverses_no_claim` in `tests/accuracy/test_known_instability.py` shows it. Among five draws, 5 of about 60 random networks of 15 variables and 75,000 rows had a reversal.
+- A near cancellation on three variables has the distribution of a collider, so no method can tell them apart.
+- Two graphs can fit equally, and no rival disputes the published one.
+- The false edge under overlap was not attempted. Support is still not a probability.
+- The reversals' two traced causes, the choice of the site to leave out and a chance cancellation in a regression, are narrowed by the new checks, but their seeds were not rerun.
+- The report of a cleared pair flag did not reproduce: the restored tests in `tests/independence/test_pair_flags.py` pass, because the first set of a pair is its parents. No code clears the flag.
 
 **Tests.** `tests/discovery/test_rivals.py`.
 
-**Open with the family method.** K6's earlier seeds pass, but other networks still have reversals. One of them is an expected failure of `test_another_noise_draw_reverses_no_claim`.
+**Open with the family method.** The earlier seeds of the reversals pass, but other networks still have reversals. One of them is an expected failure of `test_another_noise_draw_reverses_no_claim`.

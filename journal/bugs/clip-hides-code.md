@@ -1,6 +1,6 @@
 # `clip` turned -999 into a measurement
 
-Report: connectors 18. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** Two independent variables got an `adjacent` edge.
 

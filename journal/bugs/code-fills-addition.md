@@ -1,6 +1,6 @@
 # -999 in every row of an addition was accepted
 
-Report: leads 1. Found by an independent test of earlier leads, by a model.
+Found by an independent test of earlier leads, by a model.
 
 **Symptom.** The pooled nights published a false `adjacent` edge.
 

@@ -1,6 +1,6 @@
 # No test required a new code version
 
-Reports: K44 and the relaxed test W4. Found by an audit of the tests' history, by a model.
+Found by an audit of the tests' history, by a model.
 
 **Symptom.** Answers once changed without a new version, and only a fault campaign showed it.
 

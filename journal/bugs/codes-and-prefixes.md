@@ -1,6 +1,6 @@
 # `codes` and `prefixes` gave the wrong level
 
-Report: connectors 7, and three later finds. Found by an independent test of the file readers, by a model. Another found the others.
+Found by an independent test of the file readers, by a model. Another found the others.
 
 **Symptom.** The diagnosis 0412 matched the code 412. Undecodable text fell to the default prefix, `g5` overwrote `G5`, and the prefix
 `250.0` never matched a float column.

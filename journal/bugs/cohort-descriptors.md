@@ -1,6 +1,6 @@
 # The site ran out of file descriptors
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 11), and two other such tests (stress 9, review 7).
+**Found by** an independent test of the site and the steward's tools, by a model, and two other such tests.
 
 **Symptom.** The service exited at about 340 additions.
 

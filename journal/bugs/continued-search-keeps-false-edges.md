@@ -1,6 +1,6 @@
 # Nightly graphs kept false edges that a new search separates
 
-Found by independent tests of a consortium's life cycle and of the core, by a model (review 5; core 3 and core 5 of the later test), and known in part (K12, K37).
+Found by independent tests of a consortium's life cycle and of the core, by a model, and known in part.
 
 **Symptoms.** After a site withheld a variable, returned from an outage, or grew, a false edge stayed `adjacent` with support 1.0.
 

@@ -1,6 +1,6 @@
 # Decided tests expired by default
 
-**Found by** a comparison of the manual with the brief, by a model (K5).
+**Found by** a comparison of the manual with the requirements, by a model.
 
 **Symptom.** The tests of a cancelled or failed search, and of a roster that a search had replaced, were deleted after 30 days.
 

@@ -1,6 +1,6 @@
 # A departed site stayed in the baseline
 
-**Found by** two independent tests, each by a model (review 2, core 6).
+**Found by** two independent tests, each by a model.
 
 **Symptom.** A site missed one search and then withdrew. Every later graph continued from an order and separating sets that its answers had chosen.
 

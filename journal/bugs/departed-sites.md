@@ -1,6 +1,6 @@
 # A departed site had a false time, and later graphs did not name a revoked one
 
-**Found by** an independent test of the web app, by a model (app 7).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** Sites showed "revoked, since" the time at which the site came online. A graph after the revocation left the site out without a reason.
 

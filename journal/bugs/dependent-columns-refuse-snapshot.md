@@ -1,6 +1,6 @@
 # Columns that determine each other were taken for copies
 
-Report: stress 8. Found by an independent stress test, by a model.
+Found by an independent stress test, by a model.
 
 **Symptom.** An export of `age` and `birth_year` with unique identifiers could not be frozen.
 

@@ -1,6 +1,6 @@
 # A new dictionary removed paid additions from the graph
 
-**Found by** an independent test of untried leads, by a model (leads 3).
+**Found by** an independent test of untried leads, by a model.
 
 **Symptom.** After an unrelated variable was added, the official graph had 40,008 of a site's 48,999 records, and the site lost a refresh.
 

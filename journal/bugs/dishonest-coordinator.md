@@ -1,6 +1,6 @@
 # A dishonest coordinator can stall a site, exhaust its memory, or use both quotas
 
-Known bug K27, from the manual's limits. Memory is bounded now. The other two stay open, and neither exceeds the lifetime budget.
+Known from the manual's limits. Memory is bounded now. The other two stay open, and neither exceeds the lifetime budget.
 
 - **Both quotas.** A query that the exploratory quota refuses is answered when its batch is labelled official. A site has no other source for the label. A fix needs a party
   outside the coordinator that signs official queries, and since a search chooses them adaptively, that party would have to replay the search.

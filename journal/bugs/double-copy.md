@@ -1,6 +1,6 @@
 # A double click on "Submit a copy" submitted two searches
 
-**Found by** an independent test of the web app, by a model (app 10).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** Two searches with different ids.
 

@@ -1,6 +1,6 @@
 # `dictionary draft` copied one patient's values into the public dictionary
 
-Report: connectors 9, and a later find for ordered factors. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** The draft held the parity 17, 90 dates, unused levels of a factor, and a patient's row as names.
 

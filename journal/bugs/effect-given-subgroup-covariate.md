@@ -1,6 +1,6 @@
 # An effect had the wrong sign given a covariate with `applies_if`
 
-Report: method 7, and its variant with the selector as the exposure. Found by independent tests of the statistics, by models.
+Found by independent tests of the statistics, by models.
 
 **Symptom.** Given `pack_years`, a slope of +0.30 was -0.57 (-0.89 to -0.25). Given `parity`, the odds ratio of sex was 9,179 for 0.64.
 

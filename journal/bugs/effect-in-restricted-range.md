@@ -1,6 +1,6 @@
 # An effect was 15 times too small where the outcome exists for part of the exposure's range
 
-Report: method 6. Found by an independent test of the statistics, by a model.
+Found by an independent test of the statistics, by a model.
 
 **Symptom.** `effect age ogtt_glucose` gave 0.052 for 0.80, with a narrow interval. The outcome exists only for pregnant patients.
 

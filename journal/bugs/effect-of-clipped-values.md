@@ -1,6 +1,6 @@
 # Intervals missed by 14 half-widths for extreme laboratory values
 
-Report: method 12. Found by an independent test of the statistics, by a model.
+Found by an independent test of the statistics, by a model.
 
 **Symptom.** The effect of an infarction on troponin was 0.38 (0.34 to 0.42) for 0.99.
 

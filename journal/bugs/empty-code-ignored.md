@@ -1,6 +1,6 @@
 # A code for the empty text was ignored in text files
 
-Report: connectors 2. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** `codes = { Y = 1, "" = 0 }` gave a constant flag from CSV, and the right one from Parquet.
 

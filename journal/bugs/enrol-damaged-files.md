@@ -1,6 +1,6 @@
 # `enrol` failed on a damaged `secret` or `site.json`
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 13).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** The documented remedy exited with 2.
 

@@ -1,6 +1,6 @@
 # A new patient with an earlier addition's values was dropped
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 10).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** Without identifiers the command exited with 0 and added nothing. With them it refused.
 

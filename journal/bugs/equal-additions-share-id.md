@@ -1,7 +1,6 @@
 # Equal additions shared one id
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 3), and an independent test of recorded releases, by a model
-(records 7, second channel).
+**Found by** an independent test of the site and the steward's tools, by a model, and an independent test of recorded releases, by a model.
 
 **Symptom.** Two patients with equal approved values put one of them in a pool 7 times. The ids of one-patient additions showed analysts which
 patients were equal.

@@ -1,6 +1,6 @@
 # Exports had unreadable, altered or merged names
 
-**Found by** independent tests of exports and clients, by a model (evidence 7, and the small finds of clients).
+**Found by** independent tests of exports and clients, by a model.
 
 **Symptom.** dagitty could not read a variable `node` or `constructor`. `dot` doubled backslashes in node names. `=sum` and `'=sum` became one name in CSV.
 

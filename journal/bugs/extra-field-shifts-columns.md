@@ -1,6 +1,6 @@
 # An extra field shifted every column of a fully quoted export
 
-Report: connectors 13. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** `age` held the values of `sbp`.
 

@@ -1,6 +1,6 @@
 # A failed `approve` was in effect
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 8).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** During an `--add`, it exited with 2 after lowering `search_rho`, but without installing the waiting refresh. The old snapshot then spent
 the refresh's budget.

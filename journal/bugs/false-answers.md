@@ -1,6 +1,6 @@
 # One site's false answers change the graph
 
-Known bug K18, from the manual's assumptions. It stays open.
+Known from the manual's assumptions. It stays open.
 
 **Symptom.** Three sites of 20,000 records make a weak edge `adjacent`. With a fourth that answers from 600,000 fabricated records without the dependence, it is `unresolved`, and has no flag.
 

@@ -1,6 +1,6 @@
 # Real surveys and nearly deterministic networks get few claims
 
-Known (K38, K46), and open. No fix was attempted, because neither states a false claim.
+Known, and open. No fix was attempted, because neither states a false claim.
 
 **Symptoms.** BRFSS, NHANES, pathfinder and munin1 get no mark, and many unresolved pairs. munin1 took 922 s on 4 cores at 226c72b.
 

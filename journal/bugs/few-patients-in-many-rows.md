@@ -1,6 +1,6 @@
 # Five patients in 10,000 rows passed the count gate
 
-Known bug K22, reproduced by an independent test of the site and the steward's tools, by a model. It stays open in part.
+A known bug, reproduced by an independent test of the site and the steward's tools, by a model. It stays open in part.
 
 **Symptom.** An export without identifiers held 5 patients in 10,000 differing rows. It was frozen, and the graph stated 9,970 records.
 That test's export was not kept, so it is unknown whether the fix refuses that very file.

@@ -1,6 +1,6 @@
 # Anyone could forge a bundle that verified
 
-Found by independent tests of the clients and of bundles, by a model (clients 1 and 10, evidence 2 and 3), and known in part (K24). A relaxed test (W2) hid one form.
+Found by independent tests of the clients and of bundles, by a model, and known in part. A relaxed test hid one form.
 
 **Symptoms.** `verify --trusted-keys` said VERIFIED after swapped variables, a new declaration, repeated or dropped cohorts, invented sites, answers removed as "skipped",
 or other settings, exclusions or baseline. With a site named as withheld, a changed mark gave 7. `verify evidence.zip` ignored the `graph.json` beside it.

@@ -1,6 +1,6 @@
 # The form started from settings that were not in force
 
-**Found by** an independent test of the web app, by a model (app 5).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** An official search from the untouched form ran as exploratory.
 

@@ -1,6 +1,6 @@
 # The estimate's timer edited the form
 
-**Found by** an independent test of the web app, by a model (app 9).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** A pause in typing cut a name in two, or moved the focus so that digits went to another field.
 

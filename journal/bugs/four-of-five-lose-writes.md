@@ -1,6 +1,6 @@
 # Four of five replicas resumed with two old disks, and lost confirmed writes
 
-Known bug K1 and weakened test W11. Recorded in [boot-gate.md](../boot-gate.md) when the rule was added; reproduced on real processes by an
+A known bug, with a weakened test. Recorded in [boot-gate.md](../boot-gate.md) when the rule was added; reproduced on real processes by an
 independent test of the core, by a model.
 
 **Symptom.** Three replicas confirm a write. Two of them return with old disks and the third is unreachable. After 10 s the four resumed without the

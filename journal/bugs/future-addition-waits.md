@@ -1,6 +1,6 @@
 # An addition frozen under a future clock waited until that date
 
-**Found by** an independent test of untried leads, by a model (leads 14).
+**Found by** an independent test of untried leads, by a model.
 
 **Symptom.** Its records were to count a year later.
 

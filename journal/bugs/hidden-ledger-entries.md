@@ -1,6 +1,6 @@
 # A coordinator that hides entries lets a wiped site spend again
 
-Known bug K20 (b), from a reading of the [restore's design](../restore.md). It stays open for a lost disk and for a clone. K20 (a) has [its own entry](restore-refunds-charges.md).
+Known from a reading of the [restore's design](../restore.md). It stays open for a lost disk and for a clone. The refund after a restore has [its own entry](restore-refunds-charges.md).
 
 **Symptom.** A site spent its budget of 0.08 and lost its disk. The test's coordinator served only the ledger's first entry, and the site released rho 0.0815 in all.
 

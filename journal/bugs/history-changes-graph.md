@@ -1,13 +1,13 @@
 # The same roster gave different graphs after different histories
 
-Known from the project's own benchmarks (K12), and reproduced on a cluster by an independent test of a consortium's life cycle, by a model. A later test of the cluster, by a model,
+Known from the project's own benchmarks, and reproduced on a cluster by an independent test of a consortium's life cycle, by a model. A later test of the cluster, by a model,
 found two more ways in which a baseline outlived a withdrawal: through a restore, and through a site that missed one search.
 
 **Symptom.** Two consortia with equal data, secrets and roster differed in 6 of 146 listed pairs, because one had searched before an addition. Over months the difference grew to a quarter.
 
 **Cause.** A nightly search took its order, separating sets, row-level queries and thresholds from the previous graph (`nightly-stability.md`).
 
-**Attempts to keep both the brief's promise and the stability.** Five designs ran on the sites, schedule and quotas of `benchmarks.continual_release`, with the method of 13145bf:
+**Attempts to keep both the required promise and the stability.** Five designs ran on the sites, schedule and quotas of `benchmarks.continual_release`, with the method of 13145bf:
 `registry`, 10 sites, 120 nights that double the records, one run each. Every third new roster was compared with a search that has no history and no quota.
 
 | Design | Equal graphs | Pairs that differ | Marks changed by a release | First skipped test | Adjacent edges: precision, recall |
@@ -24,11 +24,11 @@ found two more ways in which a baseline outlived a withdrawal: through a restore
 
 The second design is a function of the roster, so a reference could repeat it. But each site's merge or refresh moves its baseline: with 40 sites that refresh quarterly, that is every other night,
 at twice the time. It also decides the order without the added patients. The last design gives up the tests that remove false edges at interactions.
-No design is both steady and independent of history, so the brief's promise wins.
+No design is both steady and independent of history, so the required promise wins.
 
 **Fix.** Every search starts anew. Stored graphs keep their `baseline`, and log entries of formats 3 and 4 replay as before.
 
-**Cost.** K37 is much worse: a release changes a third of the marks. With seed 6002, four marks were reversed 11 times in 52 releases; that is K6, which the baseline hid and did not
+**Cost.** The instability of marks is much worse: a release changes a third of the marks. With seed 6002, four marks were reversed 11 times in 52 releases; that is the known reversal by another noise draw, which the baseline hid and did not
 prevent (8.5% of arrowheads were wrong with it, and 6.8% without). Nightly searches use up the official quota in about a month, and the pairs of skipped tests are then `unresolved`. That also prevented merges: see `search-prevents-merge.md`.
 
 **Open.** Once a quota is used up, which tests are skipped depends on earlier searches. The graph lists them. This cannot be removed while queries follow the data: each roster selects other

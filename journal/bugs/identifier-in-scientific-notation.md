@@ -1,6 +1,6 @@
 # `--add` accepted a known patient spelled `1e+05`
 
-Report: connectors 21. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** The patient was in two cohorts.
 

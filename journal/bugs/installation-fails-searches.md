@@ -1,6 +1,6 @@
 # Installing a release under a running replica failed its searches
 
-Report: operator 6 of the last round. Found by an independent test of upgrades, by a model.
+Found by an independent test of upgrades, by a model.
 
 **Symptom.** Between the installation and the restart, four of five searches failed for good.
 

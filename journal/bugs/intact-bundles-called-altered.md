@@ -1,6 +1,6 @@
 # `verify` called intact bundles altered, and later searches changed a graph's evidence
 
-Found by independent tests and a review, by a model (evidence 1, core 5, clients 3, stress 2, review 4).
+Found by independent tests and a review, by a model.
 
 | Trigger | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An interrupted download mixed the files of two searches
 
-**Found by** an independent test, by a model, as a lead.
+**Found by** an independent test, by a model, as a suspicion.
 
 **Symptom.** A directory held the new `evidence.zip` beside the earlier `graph.json` and `report.html`.
 

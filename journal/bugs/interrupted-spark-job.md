@@ -1,6 +1,6 @@
 # An interrupted Spark job was frozen as complete
 
-Report: leads 11. Found by an independent test of earlier leads, by a model.
+Found by an independent test of earlier leads, by a model.
 
 **Symptom.** 3,000 of 5,000 records were read.
 

@@ -1,6 +1,6 @@
 # `--algorithm iod` published claims without support
 
-Found by independent tests of the statistics and of a registry, by a model (method 10, registry 5).
+Found by independent tests of the statistics and of a registry, by a model.
 
 **Symptoms.** A weak chain got a false collider. Pairs with support 0 were `adjacent`.
 

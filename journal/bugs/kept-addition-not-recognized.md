@@ -1,6 +1,6 @@
 # An addition was not recognized after the dictionary gained a column
 
-Reports: b2 1 and b2 2. Found by an independent test of the fixes to a site's cohorts, by a model.
+Found by an independent test of the fixes to a site's cohorts, by a model.
 
 **Symptom.** Without identifiers, a repeated `--add` added its 10,000 patients again, and their second release was not counted. With identifiers, the recovery of `cohorts/` refused that `--add`.
 

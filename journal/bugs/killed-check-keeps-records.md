@@ -1,7 +1,6 @@
 # A killed `site check` kept a copy of the records
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 12), and an independent test of the file readers, by a model
-(connectors 22).
+**Found by** an independent test of the site and the steward's tools, by a model, and an independent test of the file readers, by a model.
 
 **Symptom.** The copy outlasted a refresh.
 

@@ -1,6 +1,6 @@
 # Knowledge and variables were dropped without a warning
 
-Report: connectors 19, and a later find of repeated options. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** A line that starts with `#drugs`, the first of two equal JSON keys, and the first of two `--variables` or `--knowledge` had no
 effect.

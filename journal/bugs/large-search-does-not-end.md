@@ -1,6 +1,6 @@
 # A benchmark of 1,000 variables did not end in 45 minutes
 
-Known as K31, from the project's own benchmark. Its command was not recorded; it was probably `python -m benchmarks.search_accuracy --variables 1000 --scenarios consortium`.
+Known from the project's own benchmark. Its command was not recorded; it was probably `python -m benchmarks.search_accuracy --variables 1000 --scenarios consortium`.
 
 **Cause.** The time goes to simulating records, before any search starts. Without `--rows`, that command has 500 million rows, for each of three seeds. The 113 s of release 0.1.0 were for
 20 million rows, through `run`, on 32 vCPUs. Tables over a fifth of the memory are not cached, so the reference simulates them again for each pass.

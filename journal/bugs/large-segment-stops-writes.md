@@ -1,6 +1,6 @@
 # A large segment stopped all writes during its transfer
 
-Known bug K34, from the design notes on [slow replicas](../slow-replicas.md).
+Known from the design notes on [slow replicas](../slow-replicas.md).
 
 **Symptom.** With the leader's links capped at about 5 MB/s, a segment of 60 MiB stopped other writes for 12.7 s in both of two runs. The promise is 5 s.
 

@@ -1,6 +1,6 @@
 # A late copy of a retried write undid later writes
 
-**Found by** three independent tests, each by a model (core 1, clients 2, evidence 5). Two later ones showed it for the deletion in `cluster archive`.
+**Found by** three independent tests, each by a model. Two later ones showed it for the deletion in `cluster archive`.
 
 **Symptom.** A request timed out at a paused follower or in a relay, and its retry was confirmed. After a later write, the first attempt
 arrived and was applied: a revoked token worked again, and schedules, the official settings and the dictionary reverted.

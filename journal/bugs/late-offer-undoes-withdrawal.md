@@ -1,7 +1,6 @@
 # A late offer undid a confirmed withdrawal
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 1), and an independent test of untried leads, by a model
-(leads 2).
+**Found by** an independent test of the site and the steward's tools, by a model, and an independent test of untried leads, by a model.
 
 **Symptom.** An offer that a proxy delayed made a withdrawn site approved again. A service that was charging counts went on after the withdrawal, and
 then sent the offer that it had loaded before.

@@ -1,6 +1,6 @@
 # A leader that served no client kept leading, while the cluster said healthy
 
-Known bug K34. Found further by independent tests of the operator's tools, of untried leads and of the core, by a model (operator 5, leads 6, core 7).
+A known bug. Found further by independent tests of the operator's tools, of untried leads and of the core, by a model.
 
 **Symptom.** Writes stopped while the leader's API port was cut off, while 1,100 idle connections held its descriptors, or for 7 to 22 s while it got 2% of a processor.
 

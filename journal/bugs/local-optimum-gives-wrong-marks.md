@@ -1,6 +1,6 @@
 # Five wrong marks in a registry without any difficult trait (reduced)
 
-Found by the independent test of a registry, on the control study of seed 4011. It is an instance of K7 and K42.
+Found by the independent test of a registry, on the control study of seed 4011. It is an instance of two known bugs: near cancellations, and graphs that fit equally well.
 
 **Symptoms.** Beside 448 correct marks, `bmi --> weight` and `bmi --> education` (unresolved) are published, and an arrowhead at `female` on its edge with `smoker`. All have a support of 0.95 or more.
 
@@ -9,9 +9,9 @@ Found by the independent test of a registry, on the control study of seed 4011. 
 - `alcohol` and `smoker` have two common causes, `female` and `education`, with paths of opposite signs. A set with neither separates them, which gives a collider at `female`.
 
 **Fix.**
-- The four starts ended about 2 edges' cost above the true order. `recombination.py` reaches that cost, and also finds an order of equal cost with other edges (K42).
+- The four starts ended about 2 edges' cost above the true order. `recombination.py` reaches that cost, and also finds an order of equal cost with other edges.
 - Of the separations behind published marks on random networks, 22% gave a wrong fact if a rival proposed the pair, and 2% otherwise. Those facts have lower odds, and a rival
-  with at most one more edge withdraws the claims that it contradicts. Both seeded reversals of K6 are gone.
+  with at most one more edge withdraws the claims that it contradicts. Both seeded reversals by another noise draw are gone.
 - A fact is dropped if other tests show its opposite: `alcohol` and `smoker` are also independent given both common causes.
 - A table without the continuous members of a separator restored a false edge, which another draw separated. It now counts only if moments find no dependence given its members.
 - A separation without power is replaced by a tighter one before it is withdrawn.
@@ -26,7 +26,7 @@ Found by the independent test of a registry, on the control study of seed 4011. 
 The better order alone is worse, because a cancellation makes a wrong graph the sparsest. Three exemptions were needed. Without one for precise separations, 53 of 300 oracle graphs were not the true PAG.
 Without one for a hidden confounder's extra edge, it lost both colliders. An opposite fact that no order expects has lower odds, because dense graphs have many by chance.
 
-**Open.** K7: a near cancellation in a triangle is within sampling error of a collider, so a method that states the one states the other. False separations did not fall.
+**Open.** A near cancellation in a triangle is within sampling error of a collider, so a method that states the one states the other. False separations did not fall.
 The largest group is an effect of age or sex that a set with a common effect cancels in every order. Withdrawing remainders from 3 standard errors removed 0.1 of them a study, for 13 false unresolved pairs.
 
 **Earlier attempts that failed.**

@@ -1,6 +1,6 @@
 # Odds ratios had the wrong sign under plain logistic confounding
 
-Reports: method 1 (the effect), registry 6, K14. Found by independent tests of the statistics, by models.
+Found by independent tests of the statistics, by models.
 
 **Symptom.** A treatment of one sex with an odds ratio of 1.15 was reported as 0.85 (0.78 to 0.93). An odds ratio of 14.8 for a
 treatment that only women get was 9.8 (9.1 to 10.6).

@@ -1,6 +1,6 @@
 # A lowered budget hung the site
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 7).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** After an addition the service never polled again, so `--no-evidence` did not arrive. Reading the code showed that a still lower budget
 also dropped paid additions from the offer.

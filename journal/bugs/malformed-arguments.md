@@ -1,6 +1,6 @@
 # Malformed arguments gave internal errors
 
-**Found by** an independent test, by a model, as a lead.
+**Found by** an independent test, by a model, as a suspicion.
 
 **Symptom.** A line break in `--variables` or `--exclude` exited with 1. `create-replica` with an id of 80 characters printed a traceback.
 

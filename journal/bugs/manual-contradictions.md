@@ -1,6 +1,6 @@
 # The manual contradicted itself about analysts' commands
 
-**Found by** a review of the promises, by a model (contradictions 8, 9, 10, 15 and 17).
+**Found by** a review of the promises, by a model.
 
 **Symptom.** Pages and help disagreed on the default depth, the graph of a stored-only search, how a pause ends, what a tail claims, and which commands take `--json` or paths.
 

@@ -1,6 +1,6 @@
 # A mapping file inside a directory export was ignored
 
-Report: connectors 4. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** Values stayed in the site's unit.
 

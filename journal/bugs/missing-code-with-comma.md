@@ -1,6 +1,6 @@
 # A missing code with a decimal comma was ignored
 
-Report: connectors 12. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** With `missing = ["9,999"]`, 9.999 was a measurement.
 

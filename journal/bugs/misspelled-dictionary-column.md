@@ -1,6 +1,6 @@
 # Misspelled columns of `variables.csv` were dropped
 
-Report: leads 12. Found by an independent test of earlier leads, by a model.
+Found by an independent test of earlier leads, by a model.
 
 **Symptom.** `uper`, `derived_form` and `applies_when` had no effect.
 

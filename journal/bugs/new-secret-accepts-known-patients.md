@@ -1,6 +1,6 @@
 # Known patients were added after a change of the secret
 
-**Found by** an independent test of recorded releases, by a model (records 5).
+**Found by** an independent test of recorded releases, by a model.
 
 **Symptom.** 5,000 patients were counted twice, and the ledger showed half their charge.
 

@@ -1,6 +1,6 @@
 # The offer outgrew its limit
 
-**Found by** an independent test of untried leads, by a model (leads 15).
+**Found by** an independent test of untried leads, by a model.
 
 **Symptom.** With 2,000 long names and 45 additions the site stayed offline.
 

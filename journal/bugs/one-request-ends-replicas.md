@@ -1,6 +1,6 @@
 # One request ended or exhausted replicas
 
-**Found by** independent tests, each by a model (stress 1 and 5, records 2, leads 7, clients 4).
+**Found by** independent tests, each by a model.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # An `adjacent` edge that a consistent graph lacks
 
-Known (K15), from the comparison with exact IOD on seed 400,291.
+Known, from the comparison with exact IOD on seed 400,291.
 
 **Cause.** `find_obstacles` treated a pair that is never observed as a possible parent of an end only. Such a pair can also make a spouse an ancestor of the other end,
 or be a parent of a collider that the separator needs. A hand-made case of the second kind published an edge that the true graph lacks.

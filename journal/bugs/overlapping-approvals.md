@@ -1,6 +1,6 @@
 # One `approve` reverted another
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 5).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** An `approve` that waited at its prompt restored a variable and the evidence that a second one had withheld.
 

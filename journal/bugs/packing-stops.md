@@ -1,6 +1,6 @@
 # Many small test segments stopped all packing
 
-**Found by** an independent test, by a model (records 6).
+**Found by** an independent test, by a model.
 
 **Symptom.** After 15,900 single ad-hoc tests on one roster, no later roster or cohort was packed.
 

@@ -1,6 +1,6 @@
 # A partition named like a program was skipped
 
-Report: connectors 10. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** `ward=E.R` and `ward=O.R` were left out: 1,000 of 3,000 records.
 

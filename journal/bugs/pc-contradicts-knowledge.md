@@ -1,6 +1,6 @@
 # Marks from knowledge were contradicted or missing
 
-Found by an independent test of the clients, by a model (clients 2 and 7).
+Found by an independent test of the clients, by a model.
 
 **Symptoms.** With `pc`, a knowledge file gave forbidden paths and directed cycles. With any algorithm, a pair that only the replicates listed lacked the arrowhead of its tiers.
 

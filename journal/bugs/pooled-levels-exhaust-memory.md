@@ -1,6 +1,6 @@
 # A valid dictionary asked for 80 GB
 
-**Found by** an independent stress test, by a model (stress 3).
+**Found by** an independent stress test, by a model.
 
 **Symptom.** With 293 unused variables of 200 levels, even a search of two variables paused for lack of memory, after the sites had paid.
 

@@ -1,6 +1,6 @@
 # Added records weigh little until a merge (open)
 
-**Found by** the benchmark of continual release (K36).
+**Found by** the benchmark of continual release.
 
 **Symptom.** Doubling the records by pools did not raise F1, and a site that grows by under a third never merges.
 

@@ -1,6 +1,6 @@
 # Freezing took up to 5 GB, not 1.5 GB
 
-Report: connectors 16 and 20. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** CSV with all digits took 2.3 GB for 120 variables, and a wide Stata file 2.4 GB.
 

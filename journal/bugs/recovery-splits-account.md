@@ -1,7 +1,6 @@
 # A recovery lost paid pools and merges
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 6), an independent test of untried leads, by a model (leads
-5), and an independent test of the operator's tools, by a model (a damaged addition was not repaired).
+**Found by** an independent test of the site and the steward's tools, by a model, an independent test of untried leads, by a model, and an independent test of the operator's tools, by a model (a damaged addition was not repaired).
 
 **Symptom.** A search between the repeated additions opened a second account for good. Another order of additions lost a merge. Repeating a damaged
 addition kept the damaged copy.

@@ -1,6 +1,6 @@
 # `reference` could not reproduce a graph with additions
 
-Report: review 6. Found by an independent review of the code, by a model.
+Found by an independent review of the code, by a model.
 
 **Symptom.** Given the sites' exact records and the published graph, `reference --roster-from` wrote another graph. Release 0.4.0 refused instead.
 

@@ -1,6 +1,6 @@
 # Without `state/`, a refresh deleted the paid snapshot
 
-**Found by** an independent test of the site and the steward's tools, by a model (sites 9).
+**Found by** an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** It showed rho 0 as spent, and replaced the snapshot by one that the budget did not cover.
 

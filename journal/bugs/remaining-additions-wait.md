@@ -1,6 +1,6 @@
 # Additions waited for ever after one of their pool was removed
 
-Report: b2 4. Found by an independent test of the fixes to a site's cohorts, by a model.
+Found by an independent test of the fixes to a site's cohorts, by a model.
 
 **Symptom.** After `snapshot --replace` and three of four pooled additions, those three were still waiting 40 days later.
 

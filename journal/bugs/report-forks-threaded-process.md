@@ -1,6 +1,6 @@
 # The report forked a process that had threads
 
-Known bug K30, noted in [search-time.md](../search-time.md) when the fork was added. It was not seen to hang.
+A known bug, noted in [search-time.md](../search-time.md) when the fork was added. It was not seen to hang.
 
 **Cause.** A child inherits each lock in the state that another thread left it in. One that then waited for such a lock delayed the report by 120 s.
 

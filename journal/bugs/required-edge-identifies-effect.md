@@ -1,6 +1,6 @@
 # `adjust` called a confounded effect identified
 
-Reports: method 9, and the sentence of `no_effect`. Found by an independent test of the statistics, by a model.
+Found by an independent test of the statistics, by a model.
 
 **Symptom.** With a required edge and a hidden confounder, `adjust` gave "identified without adjustment", 1.88 for a true 0.74.
 

@@ -1,6 +1,6 @@
 # After a restore, the charges of a newer snapshot were not counted
 
-Found by an independent test of the operator's tools, by a model (operator 9).
+Found by an independent test of the operator's tools, by a model.
 
 **Symptom.** `/v1/sites` showed 0 for cohorts that had spent 0.075, and `--dry-run` showed full quotas. The ledgers were right.
 

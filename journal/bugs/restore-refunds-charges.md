@@ -1,6 +1,6 @@
 # A restore refunded the charges of a site that lost its ledger
 
-**Found by** a reading of the restore's design (K20 (a)), and reproduced by an independent test of the site and the steward's tools, by a model.
+**Found by** a reading of the restore's design, and reproduced by an independent test of the site and the steward's tools, by a model.
 
 **Symptom.** With a backup from before the site's first charge, rho 0.186 was released under a budget of 0.15.
 

@@ -1,6 +1,6 @@
 # A restore revived tokens and keys, and could start a second cluster
 
-Known bug K3. Reproduced and extended by independent tests of the operator's tools and of untried leads, by a model (operator 14, leads 8).
+A known bug. Reproduced and extended by independent tests of the operator's tools and of untried leads, by a model.
 
 | Symptom | Cause | Fix |
 |---|---|---|

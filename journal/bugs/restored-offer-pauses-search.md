@@ -1,6 +1,6 @@
 # A search took its quorum from an unconfirmed offer
 
-Report: operator 7 of the last round. Found by an independent test of backups, by a model.
+Found by an independent test of backups, by a model.
 
 **Symptom.** A search that was submitted after a restore, before a site had reconnected, stayed paused for a variable that the site had excluded since the backup.
 

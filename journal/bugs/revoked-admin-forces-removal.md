@@ -1,6 +1,6 @@
 # A revoked admin token took over the cluster through a forced removal
 
-Found by an independent test of recorded requests, by a model (records 1). Late duplicates of `--force` were an untried lead.
+Found by an independent test of recorded requests, by a model. Late duplicates of `--force` were an untried lead.
 
 **Symptom.** A follower was cut off while the majority revoked an admin and published a graph. The revoked token asked that follower to remove the
 other two by force. It led a cluster of one, the other two called themselves `removed`, and the graph was gone at the only member.

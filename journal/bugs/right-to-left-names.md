@@ -1,6 +1,6 @@
 # A right-to-left ratio was displayed as its inverse
 
-**Found by** an independent test of the web app, by a model (app 6).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** In sentences, effect titles and the printed dossier, the Hebrew name albumin/creatinine read as creatinine/albumin.
 

@@ -1,6 +1,6 @@
 # `cluster rotate` put a withdrawn site back into graphs
 
-**Found by** an independent test of the operator's tools, by a model (operator 13).
+**Found by** an independent test of the operator's tools, by a model.
 
 **Symptom.** A site withdrew during an outage and was revoked. After a rotation, which its steward never installed, new graphs used its stored
 answers.

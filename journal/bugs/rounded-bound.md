@@ -1,6 +1,6 @@
 # An upper bound was rounded down, and two quotas did not state their scope
 
-**Found by** an independent test of the web app, by a model (app 13).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** 0.015526 read "at most 0.015". The ledger's exploratory quota is for the lifetime and the form's for a snapshot, and neither said so.
 

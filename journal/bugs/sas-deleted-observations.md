@@ -1,6 +1,6 @@
 # Deleted SAS observations were read as patients
 
-Report: connectors 1. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** After `PROC SQL DELETE`, 6,000 records were read where 5,118 remain.
 

@@ -1,6 +1,6 @@
 # With `scale`, 32-bit floats and CSV gave different snapshots
 
-Report: connectors 11. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** The same values had two digests.
 

@@ -1,6 +1,6 @@
 # A search lost a healthy site at its next releases
 
-**Found by** the promise checker's nightly runs (K45).
+**Found by** the promise checker's nightly runs.
 
 **Symptom.** The site was excluded as `snapshot_changed` after two releases of its pool, or a merge.
 

@@ -1,6 +1,6 @@
 # One search prevented the merge
 
-**Found by** an independent test of recorded releases, by a model (records 4).
+**Found by** an independent test of recorded releases, by a model.
 
 **Symptom.** A site that had grown by half never merged.
 

@@ -1,15 +1,15 @@
 # Searches never resumed, or lost a healthy site
 
-**Found by** independent tests, each by a model, and by the manual's own limits (K32).
+**Found by** independent tests, each by a model, and by the manual's own limits.
 
-| Report | Symptom and cause | Fix |
-|---|---|---|
-| core 3, operator 4, review 1 | After `set-dictionary` removed a variable, the quorum counted it as lost, because the offers as submitted held it | Only variables of the roster's dictionary can be lost |
-| core 2 | A paused search took a refusal of its old row-level queries for lack of quota as an exclusion | The paused search withdraws those queries, as a running one does. A refused summary still excludes the site |
-| evidence 4 | Two searches that waited for a dead site held both compute slots | After 10 s, a waiting search gives its slot to a queued one, waits without a worker, and replays its decided tests |
-| core 8, operator 10 | One refused schedule ended the loop over all schedules | Each schedule, roster and site of a duty fails alone |
-| core 4 | Each link outage counted as a restart, and after three all progress was ignored | Only a fall of the progress count is a restart. Returns from silence have their own limit |
-| K32 | Ten kills by the kernel failed the search | A worker that exits other than by a fault signal counts as starved, so the search pauses and tries again |
+| Symptom and cause | Fix |
+|---|---|
+| After `set-dictionary` removed a variable, the quorum counted it as lost, because the offers as submitted held it | Only variables of the roster's dictionary can be lost |
+| A paused search took a refusal of its old row-level queries for lack of quota as an exclusion | The paused search withdraws those queries, as a running one does. A refused summary still excludes the site |
+| Two searches that waited for a dead site held both compute slots | After 10 s, a waiting search gives its slot to a queued one, waits without a worker, and replays its decided tests |
+| One refused schedule ended the loop over all schedules | Each schedule, roster and site of a duty fails alone |
+| Each link outage counted as a restart, and after three all progress was ignored | Only a fall of the progress count is a restart. Returns from silence have their own limit |
+| Ten kills by the kernel failed the search | A worker that exits other than by a fault signal counts as starved, so the search pauses and tries again |
 
 **Cost.** A search that gives up its slot repeats its replay.
 

@@ -1,6 +1,6 @@
 # True edges were published as `separated`
 
-Found by independent tests of the statistics and of a 120-variable registry, by a model (method 1, 2, 4 and 5; registry 2 and 3), and known in part (K9).
+Found by independent tests of the statistics and of a 120-variable registry, by a model, and known in part.
 
 **Symptoms.** 26 to 49 plain edges of each registry were `separated`, eGFR from death at z = 80 among them, and `adjust` said `no_effect`.
 

@@ -1,6 +1,6 @@
 # A directory shadowed a search id
 
-**Found by** an independent test, by a model, as a lead.
+**Found by** an independent test, by a model, as a suspicion.
 
 **Symptom.** `graph show strict` read the directory `strict`, whatever the search `strict` held.
 

@@ -1,6 +1,6 @@
 # An interaction that many effects share gave false edges
 
-Known as K8, from the independent generators of `tests/accuracy/`.
+Known from the independent generators of `tests/accuracy/`.
 
 **Cause.** Additive regressions leave the product of two causes in every effect. The 16 row-level regressions conditioned on other effects, which correlate more with the pair than the causes do.
 

@@ -1,6 +1,6 @@
 # Metadata and timing are outside the privacy accounting
 
-Known bug K25, from the [design of additions](../continual-release.md). It stays open in part. An addition [no longer shows its columns](addition-columns-visible.md).
+Known from the [design of additions](../continual-release.md). It stays open in part. An addition [no longer shows its columns](addition-columns-visible.md).
 
 ## An addition showed a new patient
 

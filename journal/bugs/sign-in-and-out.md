@@ -1,6 +1,6 @@
 # Signing in or out failed with a dead replica, and bad tokens had wrong messages
 
-**Found by** an independent test of the web app, by a model (app 13).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** Sign out ended on the browser's error page. An open sign-in form reported an outage while two replicas were healthy, and also for a token with `€`. A credential file of `null` gave a script error.
 

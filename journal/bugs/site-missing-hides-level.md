@@ -1,6 +1,6 @@
 # `missing` at the top of a mapping file hid a level
 
-Report: connectors 6, and a later find for prefixes. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** `missing = ["N"]` made every `N` of a flag missing.
 

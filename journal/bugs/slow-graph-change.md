@@ -1,6 +1,6 @@
 # A slow change of graph overrode Back
 
-**Found by** an independent test of the web app, by a model (app 11).
+**Found by** an independent test of the web app, by a model.
 
 **Symptom.** The page returned to the graph that was loading. Meanwhile the menu named one graph and Export saved another.
 

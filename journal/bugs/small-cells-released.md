@@ -1,6 +1,6 @@
 # A cell of fewer than 10 records is released with noise
 
-Known bug K23, from a comparison of the manual with the requirement that no summary covers fewer than 10 records.
+Known from a comparison of the manual with the requirement that no summary covers fewer than 10 records.
 
 **Symptom.** In a table of 20,000 records, a cell of 3 was released as -45.
 

@@ -1,6 +1,6 @@
 # An addition of an eighth waited at a small site
 
-**Found by** an independent test of untried leads, by a model (leads 17).
+**Found by** an independent test of untried leads, by a model.
 
 **Symptom.** 3,000 records added to 20,000 waited for 6,267 more.
 

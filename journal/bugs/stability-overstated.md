@@ -1,6 +1,6 @@
 # "Stable without any one site" was false, and the weakest test was not the weakest
 
-Found by independent tests of the clients and the app, by a model (clients 8; app 1, 3 and 8).
+Found by independent tests of the clients and the app, by a model.
 
 **Symptoms.** Edges that were called stable became `separated` or `unresolved` without one site. A required edge "needed a particular site".
 The unadjusted test was often weaker than the one called weakest, and "None separated it" could stand above an independent test.

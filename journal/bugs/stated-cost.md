@@ -1,6 +1,6 @@
 # The form's stated cost was no upper bound
 
-**Found by** an independent test of the web app, by a model (app 2).
+**Found by** an independent test of the web app, by a model.
 
 **Symptoms.** The form said "at most rho 0.0558", a steward refreshed, and the search charged 0.124. "Lowest remaining rho" showed 0.147 while a site had 0.060.
 

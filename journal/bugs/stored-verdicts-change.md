@@ -1,6 +1,6 @@
 # A stored test changed its verdict after an upgrade
 
-Known from the manual (K5, second half). A relaxed test hid it (W10): it compared only `effect`.
+Known from the manual. A relaxed test hid it: it compared only `effect`.
 
 **Cause.** A record holds statistics, and each read derived the verdict, the interval and the flags by the running release's rules.
 

@@ -1,6 +1,6 @@
 # `applies_if` created false edges and false separations
 
-Found by independent tests of the statistics and of a registry, by a model (method 3 and 8; registry 4).
+Found by independent tests of the statistics and of a registry, by a model.
 
 **Symptoms.** Measurements of one subgroup formed a clique. A column with 0 outside its subgroup joined its effects. Causes of a variable in a small subgroup were `separated`.
 

@@ -1,6 +1,6 @@
 # A superscript was read as a digit
 
-Report: connectors 14. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** 10⁵ became 105.
 

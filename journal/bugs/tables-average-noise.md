@@ -1,6 +1,6 @@
 # Permuted and nested tables average the noise away
 
-Report: records 3. Found by an independent test that recorded the sites' releases, by a model.
+Found by an independent test that recorded the sites' releases, by a model.
 
 **Symptom.** One table of 8 variables in its 28 forms cut the error on small cells from 33 to 7. With 248 nested tables it fell under 3, against a
 promised 10. The accounted rho was not exceeded.

@@ -1,6 +1,6 @@
 # The listing of decided tests held keys twice
 
-**Found by** an independent test, by a model (records 8).
+**Found by** an independent test, by a model.
 
 **Symptom.** After concurrent searches, `total_count` was 2,403 for 2,328 keys.
 

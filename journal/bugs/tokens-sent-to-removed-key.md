@@ -1,6 +1,6 @@
 # Clients sent their tokens to a removed replica's key
 
-Found by an independent test of untried leads, by a model (leads 10).
+Found by an independent test of untried leads, by a model.
 
 **Symptom.** After `replace-replica`, a server with the removed key at a member's address received a token that was issued after the removal.
 

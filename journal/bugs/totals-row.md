@@ -1,6 +1,6 @@
 # A row of totals was read as a patient
 
-Report: connectors 5. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** An age of 163,327 was accepted after a blank line or behind a row index.
 

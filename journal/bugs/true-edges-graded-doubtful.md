@@ -1,6 +1,6 @@
 # True edges were graded `doubtful`
 
-Known (K17). On twelve registries at 0.4.0, 33 of the 37 `doubtful` pairs of a study were true edges.
+Known. On twelve registries at 0.4.0, 33 of the 37 `doubtful` pairs of a study were true edges.
 
 **Cause.** A replicate without a verdict counted against the edge.
 

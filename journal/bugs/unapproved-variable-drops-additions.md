@@ -1,6 +1,6 @@
 # Removing an unapproved variable deleted a site's additions
 
-Report: b2 3. Found by an independent test of the fixes to a site's cohorts, by a model.
+Found by an independent test of the fixes to a site's cohorts, by a model.
 
 **Symptom.** After `set-dictionary` removed a variable that the site excludes, `snapshot` deleted 20,000 added records, and the next addition cost a refresh.
 

@@ -1,6 +1,6 @@
 # A stray quote dropped rows
 
-Report: connectors 3 and 8, one input of connectors 17, and a later find with ditto marks. Found by an independent test of the file readers,
+Found by an independent test of the file readers,
 by a model. Another found the ditto marks.
 
 **Symptom.** 1,201 of 3,000 rows, and 1 of 3 variables, were read without a warning. A valid note of two lines was refused.

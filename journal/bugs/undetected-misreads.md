@@ -1,6 +1,6 @@
 # Misreads that the data do not show (partly open)
 
-Reports: K13 and K35, from the project's own tests of exports, by a model.
+Known from the project's own tests of exports, by a model.
 
 **Fixed.** A heap at 777, 999 or the like inside a real range, with 10 times the rows of its 20 nearest values, is refused. So is -1
 in at least 50 rows below counts, where a real score would have a tail. Cost: a real value of that kind needs `valid`.

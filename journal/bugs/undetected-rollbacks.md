@@ -1,6 +1,6 @@
 # Rollbacks that lose confirmed entries undetected
 
-Known bug K2. An independent test of the operator's tools, by a model, reproduced the first two cases below on real processes. It stays open in part.
+A known bug. An independent test of the operator's tools, by a model, reproduced the first two cases below on real processes. It stays open in part.
 
 **Now detected.** A forced removal of replicas that still run: the command asks them from the operator's machine, survivors that hear them ignore or withdraw the
 override, and a completed one makes the cluster degraded once they reach it. See [that fix](revoked-admin-forces-removal.md). Replicas from before a restore are

@@ -1,11 +1,11 @@
 # One segmentation fault and one hang, both unexplained
 
-Known bugs K28 and K29, from [reading-exports.md](../reading-exports.md) and [closed-sockets.md](../closed-sockets.md).
+Known from [reading-exports.md](../reading-exports.md) and [closed-sockets.md](../closed-sockets.md).
 
-**K28.** A replica crashed in 1 of 17 faulted runs with msgspec 0.21.0 and httptools 0.6.3, versions that the project no longer allows. No run with those versions was
+**The crash.** A replica crashed in 1 of 17 faulted runs with msgspec 0.21.0 and httptools 0.6.3, versions that the project no longer allows. No run with those versions was
 repeated, so the cause is still unknown. A replica now prints each thread's Python stack on a fatal signal, so that a recurrence names the call.
 
-**K29.** A test with sites and replicas in one process hung once, which was attributed to a closed socket. No dedicated attempt to reproduce it was made. Tests of that kind ran
+**The hang.** A test with sites and replicas in one process hung once, which was attributed to a closed socket. No dedicated attempt to reproduce it was made. Tests of that kind ran
 repeatedly during the work on replication in 0.4.0, without a hang.
 
 Neither has a test, because neither has a known trigger.

@@ -1,6 +1,6 @@
 # One unexplained violation in a test of charging
 
-Known bug K19, from one run of the full test suite. The fault was in the test's fake coordinator.
+Known from one run of the full test suite. The fault was in the test's fake coordinator.
 
 **Symptom.** `test_process_killed_after_the_replicas_commit_is_not_charged_again` once ended with a violation in the fake coordinator, whose text was not shown. That list holds
 both errors of the request handler and releases without a charge.

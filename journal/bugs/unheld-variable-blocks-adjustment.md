@@ -1,6 +1,6 @@
 # A variable without data made every effect `not_identified`
 
-Report: app 12. Found by an independent test of the web app, by a model.
+Found by an independent test of the web app, by a model.
 
 **Cause.** Its never-observed pairs counted as possible edges to every variable, although the graph already allows for hidden variables.
 

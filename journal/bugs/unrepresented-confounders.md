@@ -1,6 +1,6 @@
 # A confounder that a test cannot remove left `adjacent` edges
 
-Found by an independent test of the statistics, by a model (method 11 and 13), and known in part (K8, K10).
+Found by an independent test of the statistics, by a model, and known in part.
 
 **Symptoms.** Seven effects of a season, a pandemic, a value with a detection limit, or an ordinal variable with 30 levels formed cliques. The season's own edges were `separated`.
 A confounder that only a small substudy held left a false edge.
@@ -17,11 +17,11 @@ Withdrawing only the edges left wrong marks among the effects, and regressions s
 For the shared interaction, regressions given the common causes first, with doubt for other edges at refuted ends, still left 8 of 11 false edges. Doubting all
 edges between their children would hit every pair that age and sex cause.
 
-**A cause that is missing by its own value (K10).** Its variance is from its own records, and its effects' covariance from all. `path_shares.py` bounds that error, and that of suppressed levels,
+**A cause that is missing by its own value.** Its variance is from its own records, and its effects' covariance from all. `path_shares.py` bounds that error, and that of suppressed levels,
 and edges within the bound are withdrawn. In 28 studies of 12 effects, false edges fell from 471 a seed (5000, 5001) to 0 (5100). Four true edges were still `separated` there, against 2 a seed before.
 Looking for the mask's shifts after the screen of polynomials left 110 false edges in two seeds where central values were missing.
 
-**A product without main effects (K9).** Its square correlates with each factor's, so that separation is withdrawn.
+**A product without main effects.** Its square correlates with each factor's, so that separation is withdrawn.
 
 **Cost** of these rules, the [season's](moderate-season.md) and the [interaction's](shared-interaction.md), on the independent registry of seed 5000: 209 plain edges are `adjacent` instead of 216, and 134 unresolved pairs are false instead of 131.
 

@@ -1,6 +1,6 @@
 # Membership changes that left no quorum, or shrank the cluster, were accepted
 
-Found by an independent test of the operator's tools, by a model (operator 3 and 11). Late duplicates of membership changes were an untried lead.
+Found by an independent test of the operator's tools, by a model. Late duplicates of membership changes were an untried lead.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A rolling upgrade never ended behind the documented firewall
 
-Found by an independent test of the operator's tools, by a model (operator 6).
+Found by an independent test of the operator's tools, by a model.
 
 **Symptom.** With only the peer port open between replicas, the cluster stayed at "the replicas are being upgraded" after all were, and refused searches.
 

@@ -1,6 +1,6 @@
 # Valid exports were refused
 
-Report: connectors 17 and 23. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** A SAS text cut inside a character, a line break in a column name, a zipped SAS file, empty parts of Spark and Hive, a table of
 codes for a continuous variable, and R's `NA` beside a variable `Na`. A repeated Parquet column ended the draft in a traceback.

@@ -1,6 +1,6 @@
 # `--no-evidence` leaked the statistics that it concealed
 
-Known from the manual (K21). An independent test of the clients, by a model, recovered six digits with 24 free reads.
+Known from the manual. An independent test of the clients, by a model, recovered six digits with 24 free reads.
 
 **Causes.** A verdict compares the statistic with thresholds that the caller chooses, in a read or a free search. After a restore, reads followed the backup's consent.
 

@@ -1,6 +1,6 @@
 # Rows after padding in an `.xz` file were dropped
 
-Report: connectors 15. Found by an independent test of the file readers, by a model.
+Found by an independent test of the file readers, by a model.
 
 **Symptom.** 1,000 of 3,000 records were read.
 
