@@ -83,6 +83,7 @@ def time_search(connection, site_timeout):
             print(f"{time.time() - status.submitted_at:6.1f}", *(last_step := step), file=sys.stderr)
     return {
         "state": status.state,
+        "finished_at": round(status.finished_at, 1),
         "seconds": round(status.finished_at - status.submitted_at, 1),
         "phase_seconds": {name: round(value, 1) for name, value in status.progress.phase_seconds.items()},
         "excluded_sites": {site.name: site.detail for site in status.excluded_sites},
@@ -193,8 +194,8 @@ def inject_local_faults(connection, site_faults, leader, leader_round):
             print(f"{time.time() - status.submitted_at:6.1f} {kind} of {name}", file=sys.stderr)
 
 
-def read_cpu_seconds(node):
-    fields = Path(f"/proc/{node.get_pid()}/stat").read_text().split()
+def read_cpu_seconds(pid):
+    fields = Path(f"/proc/{pid}/stat").read_text().split()
     return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
 
 
@@ -239,10 +240,10 @@ def run_locally(options):
             executor.submit(inject_local_faults, observer, faults, leader, options.leader_round)
         connection, cpu_seconds = (
             stack.enter_context(connect(credential, follower_urls)),
-            read_cpu_seconds(leader),
+            read_cpu_seconds(leader.get_pid()),
         )
         result = time_search(connection, options.site_timeout)
-        result["leader_cpu_seconds"] = round(read_cpu_seconds(leader) - cpu_seconds, 1)
+        result["leader_cpu_seconds"] = round(read_cpu_seconds(leader.get_pid()) - cpu_seconds, 1)
         result["max_ledger_entry_count"] = max(
             site.ledger_entry_count for site in api.LIST_SITES.call(connection)
         )

@@ -10,9 +10,10 @@ Then for each trial, with a new directory TRIAL on the file system of WORK:
     python -m benchmarks.full_size check STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size stop TRIAL
 
-`sites` takes the snapshots if WORK has none, and returns once the summaries are computed. `check` recomputes
-the published answers. With --faults, three sites die in different rounds while they owe an answer, and the
-leader stops during a derivation.
+`sites` takes the snapshots and computes the summaries unless WORK has them, and returns once its sites are
+idle. To time a search from the exports, start `search` together with the first `sites`. With --faults, three
+sites die in different rounds while they owe an answer, and the leader stops during a derivation. `check`
+recomputes the published answers from the records.
 """
 
 import argparse

@@ -90,7 +90,12 @@ def measure_search(study, output_directory, has_tiers):
             time.sleep(0.2)
         print(json.dumps(time_search(connection, None)), flush=True)
         with print_duration("report and bundle"):
-            client.download_results(SEARCH_ID, output_directory, on_progress=print)
+            started_at = time.monotonic()
+            client.download_results(
+                SEARCH_ID,
+                output_directory,
+                on_progress=lambda text: print(f"{time.monotonic() - started_at:6.1f}", text, flush=True),
+            )
         with print_duration("search with other settings"):
             knowledge = Knowledge(tuple(map(tuple, tiers)))
             other = client.run_search(kind="stored_only", knowledge=knowledge)

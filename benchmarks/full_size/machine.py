@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 
 from benchmarks.full_size.layout import read_layout
+from benchmarks.site_failures import read_cpu_seconds
 from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, BundleReader
 from fedcausal.ingest.frozen.cohort import RECORDS_FILE_NAME
 from fedcausal.ingest.sources.source import open_source
@@ -36,6 +37,7 @@ from fedcausal.transport.connection import read_credential
 BUDGETS = {"run": BudgetOptions(export_rho=ONE_OFF_EXPORT_RHO, is_one_off=True), "epoch": BudgetOptions()}
 # Each snapshot uses every core, and over a gigabyte.
 CONCURRENT_SNAPSHOT_COUNT = 3
+IDLE_INTERVAL = 2.0
 
 
 def start_process(trial_directory, name, *arguments):
@@ -79,41 +81,60 @@ def link_or_copy(source, destination):
     (os.link if Path(source).name == RECORDS_FILE_NAME else shutil.copy2)(source, destination)
 
 
-def count_stored_answers(site):
+def save_summaries(site, path):
+    """Copy the site's answer store to `path` once it has exactly the summaries. Return whether it had."""
     with (
         suppress(sqlite3.Error),
         closing(sqlite3.connect(f"file:{site.answers_path}?mode=ro", uri=True)) as database,
     ):
-        return database.execute("SELECT COUNT(*) FROM answers").fetchone()[0]
-    return 0
+        if {row[0] for row in database.execute("SELECT query_id FROM answers")} == set(SUMMARY_QUERIES):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            database.execute("VACUUM INTO ?", [str(path)])
+    return path.exists()
+
+
+def wait_until_idle(process, log_path):
+    """A site draws its sample and loads its kernels after its offer and its summaries."""
+    previous_seconds = -math.inf
+    while True:
+        time.sleep(IDLE_INTERVAL)
+        seconds = read_cpu_seconds(process.pid)
+        if seconds - previous_seconds < IDLE_INTERVAL / 10:
+            return
+        previous_seconds = seconds if "offer_published" in log_path.read_text() else -math.inf
 
 
 def start_sites(study, work_directory, trial_directory, machine_index, price):
-    """Freeze, approve and serve the machine's sites. Return once each has computed its summaries."""
-    layout, started_at = read_layout(study), time.monotonic()
+    """Freeze, approve and serve the machine's sites. Return once each has done all that it does unasked."""
+    layout, started_at = read_layout(study), time.time()
     names = layout.machines[machine_index]
 
     def start_site(name, snapshot):
         snapshot.result()
-        frozen_at = time.monotonic()
+        frozen_at = time.time()
         site = SiteDirectory(trial_directory / "sites" / name)
         shutil.copytree(work_directory / "frozen" / name, site.path, copy_function=link_or_copy)
         approve_study(site.path, Approval(list_frozen_variables(site), BUDGETS[price]))
+        if (summaries_path := work_directory / "summaries" / price / name).exists():
+            site.state_directory.mkdir(exist_ok=True)
+            shutil.copy(summaries_path, site.answers_path)
         # Twice the site's share of the cores, because small sites finish early.
         share = 2 * layout.row_counts[name] / sum(layout.row_counts[item] for item in names)
         thread_count = math.ceil(min(share, 1) * count_usable_cores())
         arguments = "site", "serve", site.path, "--threads", thread_count
         process = start_process(trial_directory, name, "fedcausal.cli.main", *arguments)
-        while count_stored_answers(site) < len(SUMMARY_QUERIES):
+        while not (summaries_path.exists() or save_summaries(site, summaries_path)):
             assert process.poll() is None, f"site {name} exited with code {process.returncode}"
             time.sleep(0.1)
-        return round(frozen_at - started_at, 1), round(time.monotonic() - started_at, 1)
+        summarized_at = time.time()
+        wait_until_idle(process, trial_directory / f"{name}.log")
+        return [round(moment - started_at, 1) for moment in (frozen_at, summarized_at, time.time())]
 
     with ProcessPoolExecutor(CONCURRENT_SNAPSHOT_COUNT) as processes:
         snapshots = [processes.submit(freeze_site, study, work_directory, name) for name in names]
         with ThreadPoolExecutor(len(names)) as threads:
-            frozen_seconds, ready_seconds = zip(*threads.map(start_site, names, snapshots), strict=True)
-    print(json.dumps({"sites": names, "frozen_seconds": frozen_seconds, "ready_seconds": ready_seconds}))
+            seconds = dict(zip(names, threads.map(start_site, names, snapshots), strict=True))
+    print(json.dumps({"started_at": round(started_at, 1), "frozen_summarized_idle_seconds": seconds}))
 
 
 def count_equal_answers(work_directory, roster, answers, name):
