@@ -13,6 +13,8 @@ from fedcausal.protocol.tester import Verdict
 
 # One fact can come from a wrong order, or be a cancellation itself.
 _MIN_FACT_COUNT = 2
+# The share of its predicted effect that the input of a derived rival is taken to show.
+_INPUT_MARGIN = 0.7
 # The relative error within which the pooled matrix predicts a test.
 _PREDICTION_TOLERANCE = 0.1
 
@@ -27,22 +29,14 @@ def remove_refuted_rivals(
     of x, so it has far less bias than a moment test of x given a variable that nearly determines x.
     """
     x, y, parents, _ = edge.key
-    refuted = set()
     # Several inputs together, or the curves of one, explain more than each one's correlation shows.
     inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
+    refuted = set()
     for rival in sorted(given - parents - inputs):
-        test = tests.get((rival, y))
-        # A derived variable's test can owe its verdict to the lack of fit in the curves of its input.
-        if (
-            test
-            and summary.main_inputs.get(rival) == x
-            and abs(test.effect) > parameters.CANDIDATE_Z * test.error
-        ):
-            continue
-        if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
+        if (bound := min(_list_rival_bounds(summary, tests, edge, rival), default=None)) is not None:
             similarity = min(measure_correlation_norm(summary, x, rival, parents, edge.positions[0]), 1.0)
             remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(1 - similarity**2)
-            if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
+            if bound * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
     for derived in sorted(given - refuted - parents):
         if summary.main_inputs.get(derived) == x:
@@ -51,6 +45,29 @@ def remove_refuted_rivals(
     for derived in (parents - given) & summary.inputs.keys():
         refuted -= summary.inputs[derived]
     return summary.add_selectors(given - refuted) - {x, y}
+
+
+def _list_rival_bounds(
+    summary: Summary, tests: Mapping[Pair, Test], edge: Test, rival: int
+) -> Iterator[float]:
+    """Yield bounds on the effect of `rival` on the later end of `edge`, given the earlier end and its set.
+
+    A derived rival passes on the effects of all its inputs, so their tests bound it too, at any position in
+    the order.
+    """
+    x, y, parents, _ = edge.key
+    test = tests.get((rival, y))
+    if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
+        # A derived variable's test can owe its verdict to the lack of fit in the curves of its input.
+        if summary.main_inputs.get(rival) != x or abs(test.effect) <= parameters.CANDIDATE_Z * test.error:
+            yield test.upper
+    inputs = summary.inputs.get(rival, frozenset())
+    for item in sorted(inputs - parents - {x, y}) if x in inputs else ():
+        test = tests.get((item, y)) or tests[y, item]
+        if test.verdict == Verdict.INDEPENDENT and rival not in test.key.given:
+            # The test of an input that follows y has another set than the edge.
+            loading = _INPUT_MARGIN * measure_correlation_norm(summary, item, rival, parents | {x}, 0)
+            yield test.upper / min(max(loading, 1e-6), 1.0)
 
 
 def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders, key: TestKey) -> bool:
