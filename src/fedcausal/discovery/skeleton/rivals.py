@@ -4,17 +4,27 @@ import math
 from collections.abc import Iterator, Mapping
 from itertools import islice
 
+import numpy as np
+
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
+from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_shifts, measure_correlation_norm
+from fedcausal.independence.moment.surrogate import (
+    compute_covariances,
+    compute_shifts,
+    measure_correlation_norm,
+)
 from fedcausal.protocol.tester import Verdict
 
 # One fact can come from a wrong order, or be a cancellation itself.
 _MIN_FACT_COUNT = 2
-# The share of its predicted effect that the input of a derived rival is taken to show.
-_INPUT_MARGIN = 0.7
+# Inputs refute a derived rival if they bound its effect to this share of the prediction. Their tests have
+# other sets than the edge, which changes their scale.
+_MAX_INPUT_SHARE = 0.7
+# The curves of a family may explain this much more of a derived variable than those of the pooled matrix.
+_ABSORBED_SHARE = 0.03
 # The relative error within which the pooled matrix predicts a test.
 _PREDICTION_TOLERANCE = 0.1
 
@@ -29,14 +39,25 @@ def remove_refuted_rivals(
     of x, so it has far less bias than a moment test of x given a variable that nearly determines x.
     """
     x, y, parents, _ = edge.key
+    refuted = set()
     # Several inputs together, or the curves of one, explain more than each one's correlation shows.
     inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
-    refuted = set()
     for rival in sorted(given - parents - inputs):
-        if (bound := min(_list_rival_bounds(summary, tests, edge, rival), default=None)) is not None:
+        if x in summary.inputs.get(rival, ()) and _is_refuted_by_inputs(summary, tests, edge, rival):
+            refuted.add(rival)
+            continue
+        test = tests.get((rival, y))
+        # A derived variable's test can owe its verdict to the lack of fit in the curves of its input.
+        if (
+            test
+            and summary.main_inputs.get(rival) == x
+            and abs(test.effect) > parameters.CANDIDATE_Z * test.error
+        ):
+            continue
+        if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
             similarity = min(measure_correlation_norm(summary, x, rival, parents, edge.positions[0]), 1.0)
             remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(1 - similarity**2)
-            if bound * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
+            if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
     for derived in sorted(given - refuted - parents):
         if summary.main_inputs.get(derived) == x:
@@ -47,27 +68,39 @@ def remove_refuted_rivals(
     return summary.add_selectors(given - refuted) - {x, y}
 
 
-def _list_rival_bounds(
-    summary: Summary, tests: Mapping[Pair, Test], edge: Test, rival: int
-) -> Iterator[float]:
-    """Yield bounds on the effect of `rival` on the later end of `edge`, given the earlier end and its set.
+def _is_refuted_by_inputs(summary: Summary, tests: Mapping[Pair, Test], edge: Test, derived: int) -> bool:
+    """Return whether the other inputs of `derived` lack the effects that they would have if it replaced x.
 
-    A derived rival passes on the effects of all its inputs, so their tests bound it too, at any position in
-    the order.
+    Each input's test estimates the effect of `derived` given x, at any position in the order. Their
+    precision-weighted mean bounds it. An input's own effect can cancel that path, so no one input suffices.
     """
     x, y, parents, _ = edge.key
-    test = tests.get((rival, y))
-    if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
-        # A derived variable's test can owe its verdict to the lack of fit in the curves of its input.
-        if summary.main_inputs.get(rival) != x or abs(test.effect) <= parameters.CANDIDATE_Z * test.error:
-            yield test.upper
-    inputs = summary.inputs.get(rival, frozenset())
-    for item in sorted(inputs - parents - {x, y}) if x in inputs else ():
+    precisions, products = list[float](), list[float]()
+    for item in sorted(summary.inputs[derived] - parents - {x, y}):
         test = tests.get((item, y)) or tests[y, item]
-        if test.verdict == Verdict.INDEPENDENT and rival not in test.key.given:
-            # The test of an input that follows y has another set than the edge.
-            loading = _INPUT_MARGIN * measure_correlation_norm(summary, item, rival, parents | {x}, 0)
-            yield test.upper / min(max(loading, 1e-6), 1.0)
+        if test.verdict != Verdict.UNTESTABLE and derived not in test.key.given:
+            loading = min(measure_correlation_norm(summary, item, derived, parents | {x}, 0), 1.0)
+            precision = 1 / (test.error**2 + (parameters.BIAS_SHARE * test.lack_of_fit) ** 2)
+            precisions.append(precision * loading**2)
+            products.append(precision * loading * abs(test.effect))
+    if len(precisions) < _MIN_FACT_COUNT:
+        return False
+    totals = (math.fsum(precisions) - np.array(precisions)).clip(1e-6)
+    bound = (
+        (math.fsum(products) - np.array(products)) / totals + parameters.CHALLENGE_Z / np.sqrt(totals)
+    ).max()
+    before, after = (_predict_variance(summary, derived, given) for given in (parents, parents | {x}))
+    similarity = min(measure_correlation_norm(summary, x, derived, parents, edge.positions[0]), 1.0)
+    remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(
+        max(after - _ABSORBED_SHARE, 0) / before
+    )
+    return bool(bound * similarity < _MAX_INPUT_SHARE * remaining_effect)
+
+
+@cache_results
+def _predict_variance(summary: Summary, variable: int, given: frozenset[int]) -> float:
+    rows, conditioners = [summary.correlations.starts[variable]], summary.list_rows(sorted(given))
+    return max(float(compute_covariances(summary.get_matrix(variable), rows, conditioners)[0, 0]), 1e-6)
 
 
 def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders, key: TestKey) -> bool:
