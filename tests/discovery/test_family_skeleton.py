@@ -8,6 +8,7 @@ from fedcausal.discovery.checks import pair_checks as checks
 from fedcausal.discovery.checks.coverage import check_remote_sets
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
+from fedcausal.discovery.skeleton.rivals import remove_refuted_rivals
 from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from fedcausal.discovery.support import check_support
 from fedcausal.independence.verdicts import VerdictRule
@@ -187,3 +188,24 @@ def test_collider_and_the_tail_that_follows_from_it_are_marked():
     graph = Search(Case(generate_columns, "a>c b>c c>d"), (60_000,) * 3).graph
 
     assert format_edges(graph.edges) == {"a o-> c", "b o-> c", "c --> d"}
+
+
+@pytest.mark.parametrize(("cause", "is_refuted"), [("age", True), ("score", False)])
+def test_inputs_of_a_risk_score_show_whether_it_replaces_age(cause, is_refuted):
+    """The score has no test with the outcome if the order puts one of its inputs last."""
+    conditions = [f"condition{index}" for index in range(4)]
+
+    def generate_columns(rng, row_count, site_index):
+        age = rng.normal(size=row_count)
+        columns = {name: draw_binary(rng, age - 2) for name in conditions}
+        columns |= {"age": age, "score": np.round(2 * age) + sum(columns.values())}
+        return columns | {"outcome": add_noise(rng, 0.2 * columns[cause] / columns[cause].std())}
+
+    case = Case(generate_columns, "", derivations=(Derivation("score", ("age", *conditions)),))
+    search = Search(case, tiers=(["age"], ["outcome"], conditions))
+    evidence, score = search.evidence, frozenset([search.roster.dictionary.get_index("score")])
+    edge = evidence.tests[search.get_pair("age", "outcome")]
+
+    given = remove_refuted_rivals(evidence.summary, evidence.tests, evidence.orders, edge, score)
+
+    assert given == (frozenset() if is_refuted else score)
