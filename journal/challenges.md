@@ -35,3 +35,38 @@ Those three are the share of the sampled graphs, and the effects given the paren
 | The model of three features, at a probability of 5% | About 17 false pairs fewer for each clear edge lost. It separated a weak edge that a common effect cancels in every sampled graph | No |
 | The first effect plus twice the second is under 1.25 notable effects, for edges of under 30% of the sampled graphs | Nearly the same exchange. It separated a true edge of 29% of the graphs | No |
 | That limit times the squared share of the graphs without the edge | The hard cases pass, and the rule has the form of the limit on the remaining share | Yes |
+
+## A risk score as the rival of age
+
+With 500 million rows, two fifths of the unresolved clear edges were those of age, challenged by a risk score of age and four conditions. The score usually came after the pair in the order, because one of
+its conditions did. It then had no test with the later end that could refute it. With 1,000 variables, ten such scores each leave 9% of their variance given age.
+
+| Change | Clear edges `adjacent`: 120 variables; 300; 300 with 500 million rows; 1,000 | Kept |
+|---|---|---|
+| Before | 85.1%; 75.6%; 92.1%; not run | |
+| The best of the other inputs' tests bounds the score's effect | 86.1%; 78.1%; 94.3%; 64.8% | No: the own effect of sex cancelled its path through eGFR, which made creatinine `adjacent` |
+| Their weighted mean, without any one of them | 85.9%; 77.7%; 94.1%; 64.6% | Yes |
+| And the bound of any rival's own test at 2.75 deviations | 85.9%; 77.9%; not run; 64.7% | No |
+| The refutation also applies to the omitted causes, which had added the same scores again | 87.8%; 80.4%; 95.2%; 66.1% | Yes |
+| And a derived rival's margin shrinks with its number of effects, as prior odds | 88.0%; 81.5%; 95.2%; 67.2% | Yes |
+| The same for every rival | 88.1%; 81.9%; not run; 67.3% | No: it gains little, and weakens the challenges by omitted causes |
+
+No change added a false `adjacent` edge, a wrong mark or a separated clear edge in about 10,000 `adjacent` edges.
+Each doubtful edge of age had also made all ten scores `unresolved` with its effect. The same prior odds now separate those pairs, which cut the false `unresolved` pairs of 1,000 variables from 1,304 to 867.
+
+## What does not bind: the plan's budget
+
+One development study of 300 variables, 40 sites and 10 million rows was searched at the default price, and with 2,500 times the rho as a stand-in for 500 million rows.
+
+| The follow-up round | Default: `adjacent`, `separated` | Stand-in |
+|---|---|---|
+| None | 81.7%, 15 | 92.4%, 1 |
+| 5,000 terms | 83.4%, 15 | 94.1%, 1 |
+| An independent pair counts by its probability of an edge, and a pair gets four challenges | 82.9%, 15 | 94.2%, 1 |
+| That ranking, with 2,500 terms | 81.6%, 15 | Not run |
+| Every regression, with four challenges | Not run | 95.6%, 1 |
+
+So the ranking stayed. The wrong guess was that better values would recover separated edges: the first round already covers half of the probability of the independent pairs, and its noise barely lowers that sum.
+
+The stand-in for 1,000 variables has 10 sites, 3 million rows and 300 times the rho, which gives about the noise of 200 Zipf sites with 100 million rows. Earlier stand-ins had ten times that noise,
+or sites so small that the count gate removed variables, and gave 19% to 41%. This one gave 63% before any change. Another 7% of its clear edges are unresolved only because ten sites leave some variables never observed together.

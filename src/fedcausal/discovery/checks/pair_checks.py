@@ -101,7 +101,7 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A separation given a close correlate of one end is too imprecise to show which of the two has the
     edge.
     """
-    summary = evidence.summary
+    summary, counts = evidence.summary, evidence.orders.child_counts + 1
     for pair, challenges in evidence.open_challenges.items():
         edge = evidence.tests[pair]
         added = {
@@ -113,7 +113,9 @@ def check_substitutes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         for rival, challenge_key in added.items() if edge.verdict == Verdict.DEPENDENT else ():
             for end, other in (pair, pair[::-1]):
                 separation = evidence.tests[evidence.sort_pair(rival, other)]
-                if separation.verdict == Verdict.INDEPENDENT and end in separation.key.given:
+                # The tests cannot tell the two apart, so their numbers of other effects decide.
+                is_likely = counts[rival] > parameters.MAX_EDGE_PROBABILITY * counts[end] or end == pair[1]
+                if is_likely and separation.verdict == Verdict.INDEPENDENT and end in separation.key.given:
                     similarity = min(
                         float(compute_norm(compute_correlations(summary, end, rival, edge.key.given)[0])),
                         1.0,

@@ -74,6 +74,11 @@ class Orders:
         return self.parent_shares + self.parent_shares.T
 
     @cached_property
+    def child_counts(self) -> NDArray[np.float64]:
+        """By variable: its mean number of children in the sampled graphs."""
+        return np.asarray(self.is_parent.sum(axis=(0, 1)) / len(self.is_parent))
+
+    @cached_property
     def certain_causes(self) -> list[frozenset[int]]:
         """By variable: its parents in every sampled graph."""
         return [frozenset(np.flatnonzero(row).tolist()) for row in np.asarray(self.is_parent.all(axis=0))]

@@ -192,7 +192,7 @@ class Evidence:
                 self.neighbourhoods,
                 self.orders,
                 self.omitted_terms,
-                partial(remove_refuted_rivals, self.summary, self.tests, test),
+                partial(self._remove_rivals, test),
             )
         ]
         measured = find_measured_sets(self.tester, joined, self.neighbourhoods)
@@ -252,12 +252,16 @@ class Evidence:
         excess = abs(challenge.effect) - max(self.tester.min_effect - parameters.MIN_EFFECT, 0)
         return excess > max(limit, 2 * parameters.MIN_EFFECT) and not challenge.is_cross_site
 
+    def _remove_rivals(self, edge: Test, given: frozenset[int]) -> frozenset[int]:
+        return remove_refuted_rivals(self.summary, self.tests, self.orders, edge, given)
+
     def _find_omitted_causes(self, joined: Sequence[Test]) -> list[TestKey]:
         """The coverage checks handle a set that no site can test."""
         edges = [test for test in joined if test.verdict == Verdict.DEPENDENT]
         keys = list_omitted_cause_keys(
             self.summary, self.orders, self.test_columns, self.neighbourhoods.is_linked, edges
         )
+        keys = (key for key in keys if self._remove_rivals(self.tests[key.pair], key.given) == key.given)
         return [test.key for test in self.tester.run_tests(list(keys)) if test.verdict != Verdict.UNTESTABLE]
 
     def _is_contradicted(self, key: TestKey) -> bool:

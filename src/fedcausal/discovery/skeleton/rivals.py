@@ -16,6 +16,7 @@ from fedcausal.independence.moment.surrogate import (
     compute_shifts,
     measure_correlation_norm,
 )
+from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.tester import Verdict
 
 # One fact can come from a wrong order, or be a cancellation itself.
@@ -30,7 +31,7 @@ _PREDICTION_TOLERANCE = 0.1
 
 
 def remove_refuted_rivals(
-    summary: Summary, tests: Mapping[Pair, Test], edge: Test, given: frozenset[int]
+    summary: Summary, tests: Mapping[Pair, Test], orders: Orders, edge: Test, given: frozenset[int]
 ) -> frozenset[int]:
     """Return `given` without the added members that could explain only a small share of `edge`.
 
@@ -43,7 +44,9 @@ def remove_refuted_rivals(
     # Several inputs together, or the curves of one, explain more than each one's correlation shows.
     inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
     for rival in sorted(given - parents - inputs):
-        if x in summary.inputs.get(rival, ()) and _is_refuted_by_inputs(summary, tests, edge, rival):
+        is_derived = x in summary.inputs.get(rival, ())
+        scale = _scale_margin(orders, x, rival) if is_derived else 1.0
+        if is_derived and _is_refuted_by_inputs(summary, tests, edge, rival, scale):
             refuted.add(rival)
             continue
         test = tests.get((rival, y))
@@ -57,7 +60,8 @@ def remove_refuted_rivals(
         if test and test.verdict == Verdict.INDEPENDENT and x in test.key.given:
             similarity = min(measure_correlation_norm(summary, x, rival, parents, edge.positions[0]), 1.0)
             remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(1 - similarity**2)
-            if test.upper * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
+            bound = abs(test.effect) + scale * (test.upper - abs(test.effect))
+            if bound * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
     for derived in sorted(given - refuted - parents):
         if summary.main_inputs.get(derived) == x:
@@ -68,11 +72,25 @@ def remove_refuted_rivals(
     return summary.add_selectors(given - refuted) - {x, y}
 
 
-def _is_refuted_by_inputs(summary: Summary, tests: Mapping[Pair, Test], edge: Test, derived: int) -> bool:
+def _scale_margin(orders: Orders, x: int, rival: int) -> float:
+    """Return the share of a test's margin that `rival` gets, by its number of effects beside that of `x`.
+
+    Those numbers are the prior odds that `rival` has the edge. The z-score that gives the same posterior odds
+    as INDEPENDENT_Z does at even odds is the root of INDEPENDENT_Z^2 + 2 log(odds).
+    """
+    counts = orders.child_counts + 1
+    log_odds = min(float(compute_log(counts[[rival]] / counts[x])[0]), 0.0)
+    return math.sqrt(max(1 + 2 * log_odds / parameters.INDEPENDENT_Z**2, 0))
+
+
+def _is_refuted_by_inputs(
+    summary: Summary, tests: Mapping[Pair, Test], edge: Test, derived: int, scale: float
+) -> bool:
     """Return whether the other inputs of `derived` lack the effects that they would have if it replaced x.
 
     Each input's test estimates the effect of `derived` given x, at any position in the order. Their
     precision-weighted mean bounds it. An input's own effect can cancel that path, so no one input suffices.
+    `scale` is from `_scale_margin`.
     """
     x, y, parents, _ = edge.key
     precisions, products = list[float](), list[float]()
@@ -87,7 +105,7 @@ def _is_refuted_by_inputs(summary: Summary, tests: Mapping[Pair, Test], edge: Te
         return False
     totals = (math.fsum(precisions) - np.array(precisions)).clip(1e-6)
     bound = (
-        (math.fsum(products) - np.array(products)) / totals + parameters.CHALLENGE_Z / np.sqrt(totals)
+        (math.fsum(products) - np.array(products)) / totals + scale * parameters.CHALLENGE_Z / np.sqrt(totals)
     ).max()
     before, after = (_predict_variance(summary, derived, given) for given in (parents, parents | {x}))
     similarity = min(measure_correlation_norm(summary, x, derived, parents, edge.positions[0]), 1.0)
