@@ -53,20 +53,25 @@ One lookup loads 8 features of a variable, and shuffles transpose them. Tiles ha
 
 | CPU ns a row, both rounds; three alternating runs on one core | Before | After |
 |---|---|---|
-| Zen 3 | 9,700-10,400 | 7,000-8,600 |
-| Emerald Rapids, AVX-512, busy; one run | 10,100 | 7,200 |
-| The same CPU, compiled for AVX2 | 16,400 | 9,400 |
+| Zen 3, without the two changes of the next table that were kept | 9,700-10,400 | 7,000-8,600 |
+| Emerald Rapids, AVX-512, busy | 8,000-10,500 | 5,000-6,200 |
+| The same CPU, compiled for AVX2 | 13,100-13,800 | 8,500-9,300 |
 
 These changes landed together, and were not timed one by one. With AVX2 the products' inner loop runs at the CPU's limit of about 40 GMAC/s, and takes 35% of the pass.
 The predictors and norms take 15%, the copies 10%, the links 9%, the scores and weighting 8%, the lookups 6%, and reading and coding 12%. So **no exact pass can be three times as fast.**
 
 | Option | Outcome |
 |---|---|
+| **Skipping the predictor's zero coefficients,** which are 77% of the first round's | 4,080-4,630 against 4,380-4,890 ns for the first round on Zen 3 |
+| **Prefetching each term's column** | 4,210-4,520 against the same. Both gains are within the spread |
+| Prefetching the next family's columns, or copying only under three quarters | No gain |
 | Tiles of 512 or 2,048 rows | No difference beyond the runs' spread on Zen 3. Its third-level cache keeps up, against my guess that 512 kB of second-level cache were the limit |
 | Sparse products of rare flags | Not built. A logistic family rounds `sqrt(w h) x` for each record, so a centered flag is a dense column of many values |
 | One Gram matrix for the linear families | Not built. Half of their products are distinct, but they are 32% of the complete products, and their complete cases and clipped records differ |
 | Sorting a block by its pattern of missing values | Not built. It could also skip the zeros of optional variables, a third of the remaining products. But the site has 19 independent patterns, and 64 tiles separate only 6 |
 | AMX | Not built. An int16 product needs four int8 ones, and the slow machines lack it |
+
+Deriving the noise of a round takes 0.5 to 1.2 s on one core before any record is read. That time is spread over dozens of NumPy calls in the floor, and was left alone.
 
 Skipping makes a complete record slower than an average one, by up to about ten times for a query that few records complete. The [delay](answer-timing.md) assumed equal records,
 so it now adds 0.1 ns for each sum of the query to the time for one record. That is about 30 ms for a round of 260 families.
@@ -83,7 +88,7 @@ The plan and the summaries stay. A quarterly export has twice the noise, which i
 | Limit | Rows used | Clear edges `adjacent` | With twice the noise | False `unresolved` pairs |
 |---|---|---|---|---|
 | None | 100% | 93.3% | 93.4%, 93.0% | 52-55 |
-| 20 million | 70% | 93.4%, 93.9% | | 54-55 |
+| 20 million | 70% | 93.4%, 93.9% | 93.1%, 93.3% | 54-56 |
 | **12 million** | 52% | 93.3%, 93.4% | 93.1%, 93.1% | 53-62 |
 | 10 million | 45% | 93.4%, 93.3% | 92.8%, 92.9% | 54-64 |
 | 5 million | 29% | 92.8% | 92.6% | 66-67 |
@@ -114,7 +119,7 @@ The sums are not scaled up, so the coordinator sees a smaller cohort and no test
 The query has the field only if a cohort exceeds the limit and every connected site offers `can_sample`. A site of release 0.9.0 that joins such a plan later refuses it until its upgrade.
 
 A model that did not write the sample reviewed its privacy, and approved it. The threshold is a function of the released count. Two rounds with nearly equal limits differ by few records, but each has the floor's noise.
-The review asked whether the time of numbering equal records is within the delay. A record takes one insertion into a half-empty table, or one cached lookup if it has equals. That is under a tenth of the time for reading and hashing it,
+The review asked whether the time of numbering equal records is within the delay. A record takes one insertion into a half-empty table, or one cached lookup if it has equals. By count of operations that is a small part of the time for reading and hashing it,
 which is the same for all records and which the delay covers. The table's size was a power of 2, so one record could double it; it is now proportional to the records. The review preceded the cache below.
 
 ### Time
@@ -132,7 +137,30 @@ The row numbers are valid for one order of the records, so the cache's key has a
 ## The interpreter lock
 
 On 8 cores the marginal and the norm passes used only 35% to 45% of the CPU, with 50,000 context switches a second. Each kernel call releases the lock, and a block took about 150 calls.
-The encoder now reads 64 columns in a call instead of 16, and the kernels for subgroups, which take microseconds, keep the lock.
+The encoder now reads 64 columns in a call instead of 16, and the kernels for subgroups, which take microseconds, keep the lock. The summaries of 6 million rows now cause 8,000 switches instead of 56,000.
 
-Bitmaps from vector comparisons now select the rows of a run, count binary levels and missing pairs, and let the norms skip a variable's frequent code. With the decoding of 8 packed codes in one word,
-the moment answer went from 4,100 to 3,200 CPU ns a row on a busy Emerald Rapids. Two attempts to make LLVM decode in byte lanes failed, and so did adding the norms of four variables at a time.
+Bitmaps from vector comparisons now select the rows of a run, count binary levels and missing pairs, and let the norms skip a variable's frequent code. Packed levels are decoded 8 at a time.
+Two attempts to make LLVM decode them in byte lanes failed, and adding the norms of four variables at a time gained nothing.
+
+| Rows in a chunk of runs | 4,096 | 6,144 | 8,192 | 16,384 |
+|---|---|---|---|---|
+| Clinical moments on Zen 3, CPU ns a row | 3,490 | 3,220 | 3,180 | 2,750 |
+
+I expected a smaller chunk to suit its cache. But the clinical runs have 0.83 padding rows for each record, and those of `consortium` 0.10, which was 17% slower with the largest chunk. So the plan chooses by the padding.
+
+| CPU ns a row on a busy Emerald Rapids; three alternating runs | Marginals, before | After | Moments, before | After |
+|---|---|---|---|---|
+| AVX-512 | 1,160-1,630 | 1,260-1,380 | 2,850-3,350 | 2,670-3,030 |
+| AVX2 | 1,250-1,680 | 1,260-1,470 | 3,610-4,360 | 2,420-3,340 |
+
+## The snapshot's checks
+
+Each check gives the same intermediate values as before, or compares other hashes for equality only.
+
+| Change | Gain by itself |
+|---|---|
+| The check for repeated records uses the sample's packed hash | Not timed alone. The earlier hash was a tenth of a snapshot |
+| It ranks levels by counting, and derives the reverse ranks | 2.4 to 0.7 s for each snapshot, on one core |
+| The check for repeated visits sorts 16-bit keys | 2.3 to 1.0 s for each snapshot of `consortium`, on one core |
+
+The content digest takes another tenth. Cohort ids depend on it, so it cannot change.
