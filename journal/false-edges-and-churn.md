@@ -64,6 +64,40 @@ A cell has the marks of a study, and the wrong ones in all studies.
 
 The last but one loses a mark that exact tests give. The threshold is 30, since at 15 an unrelated variable changed a mark in one test. The share of the clear edges with an arrowhead fell by half a point.
 
+## Omitted causes that no test refutes
+
+Release 0.9.0 had 19 false in 14,751 `adjacent` edges, in about 140 stored tuning studies of 40 to 300 variables, half of them at the quarterly price. In 18 of them, adding one neighbour of an end to the set removed the dependence.
+That neighbour was mostly a true cause that is rare or sparsely recorded. Its own test with the other end was independent, but too imprecise to exclude the effect that would explain the edge. Its entry in the pooled matrix was
+as imprecise, so no separation was predicted, and no challenge was asked.
+
+`omitted_causes.py` now computes the effect that such a neighbour would need, and challenges the edge if the neighbour's test allows it. The table has the false edges that each rule withdraws, and the clear edges that it loses.
+
+| The neighbour is added | False edges, of 19 | Loss at 40, 120 and 300 variables | Kept |
+|---|---|---|---|
+| Always | 18 | 20%, 21%, 19% | No |
+| If the needed effect is within 2.5 deviations of its test, a tenth of the orders have it early, and a site can test the set | 6 | 0.4%, 0.7%, 0.5% | No |
+| **Within 3.5 deviations** | 9 | 0.6%, 0.9%, 1.1% | Yes |
+| Within 4.5 deviations | 11 | 1.0%, 1.8%, 1.8% | No |
+
+In the search, with more studies and the plans left as they were, the false edges fell from 23 to 10. The clear edges that are `adjacent` fell by 1.0, 1.5 and 1.9 points at those sizes.
+One study of 500 million rows lost both of its false edges, and went from 93.3% to 92.1%. Admitting only neighbours with a large standard error kept the 93.3%, and both false edges.
+
+Five of the remaining false edges join weight or eGFR to an effect of the other variables of its derivation. A challenge with the derived variable and the causes of its other inputs removed three of them,
+and 3 to 4 points of the clear edges at 120 and 300 variables, so it was not kept. One more was a selector whose subgroup has another mean among the records of a panel. The margin of `check_selectors` now includes that shift.
+
+## Wrong marks among 15 variables
+
+In 199 random networks, 17 of 2,494 marks were wrong, and 13 of the 783 in networks with hidden causes. Nearly all came from an edge that paths cancel within its error, so that the wrong graph is the sparser one, and most sampled orders agree with it.
+
+| Required strength for each triple | With hidden causes | Without | Kept |
+|---|---|---|---|
+| 2 | 13 of 783 | 4 of 1,711 | Yes |
+| 4 | 11 of 702 | 1 of 1,600 | No: an addition changes more marks of one network than the tests of stability allow |
+| 6 | 10 of 681 | 1 of 1,575 | No: it also loses the arrowheads of a hidden confounder |
+| 12, and at most 300 instead of 160 | 9 of 608 | 1 of 1,471 | No |
+
+No strength brings the networks with hidden causes near 3 in 1,000, because their wrong colliders have strengths of up to 5,400, like the right ones. That needs more than 75,000 records, or tiers.
+
 ## Each check alone
 
 A cell counts the pairs for which the check has the only finding, as pairs without an edge / true edges. The first column has the 18 clinical studies, and the second the four of `registry`.
@@ -99,6 +133,9 @@ raised F1 by 0.01 with 100 variables, and doubled the clear edges that four deve
 One noise draw separated two effects of a hidden cause given five other effects, and another draw called them `adjacent`. `check_common_factors` now asks whether the ends and two members fit one factor.
 In 120 graphs of 15 variables with hidden causes it withdrew 11 false separations and 2 true ones, with a tolerance of a tenth on the tetrads. That tolerance also withdrew 7 true separations in two dense graphs,
 and failed with exact tests, so the check now allows only the errors.
+
+In about 400 later studies the check alone found no clear edge, and it made a quarter of the false `unresolved` pairs of `consortium`. It was deleted, and restored: among 16 or 24 effects of one hidden cause, six studies then
+separated 54 pairs instead of 1. Those pairs have edge probabilities from 0.0001, so the probability cannot replace the check.
 
 ## Churn
 

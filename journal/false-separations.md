@@ -92,6 +92,33 @@ have an expected z-score under 2 with it. An oracle that also had the pooled mat
 
 At the price of a run and 300 variables, the oracle meets both limits and the method does not. Half of its missed edges have an expected z-score over 3.4, and are cancelled by a wrong or incomplete set. That remains open.
 
+### A limit for the whole study
+
+A third study had 70 tuning seeds of 40 variables, 8 of 120 and 2 of 300, each at both prices, and 12 of `clinical_registry.py` with 49. It added the pooled effect given the causes of the *earlier* end, and given only the
+causes of nearly all sampled graphs, and the z-score with which the pair could replace a neighbouring edge. A cell has the percent of the clear edges that are `separated` when about 14% false pairs are listed.
+
+| Model | 40, run | 120, quarterly | 300, run |
+|---|---|---|---|
+| Four features and the other checks | 1.43 | 1.16 | 1.14 |
+| Eleven features in one logistic model | 1.10 | 1.09 | 1.20 |
+| A sum of three odds: no power, a wrong set, a substitute | 1.19 | 1.02 | 1.20 |
+| Gradient boosting on all features, cross-validated | 0.94 | 0.87 | 1.14 |
+
+The effect given the earlier end's causes was built into the product. It gave 1.07% with 16.5% false pairs at 40 variables, against 1.16% with 16.1%, and nearly doubled the false pairs of win95pts. It was removed.
+**The guess that better features would meet both limits was wrong.** At 300 variables, 20 of the 24 missed edges had only a moment test, whose error is two to four times that of a family. Only the plan can change that.
+
+So the limit now follows the study. The probabilities of the separated pairs add up to the expected number of missed edges, and the limit falls from 0.06 to 0.035 while that sum exceeds 0.5% of the notable edges.
+Each cell has the clear edges `separated` and the false `unresolved` pairs, in percent.
+
+| Limit | 40, run | 40, quarterly | 120, run | 120, quarterly | 300, run | 300, quarterly |
+|---|---|---|---|---|---|---|
+| 0.06 | 1.16, 16.1 | 3.5, 22 | 0.14, 10.7 | 0.99, 15.1 | 1.37, 10.8 | 6.2, 18 |
+| **By the study, from 0.035** | 0.81, 18.8 | 2.6, 29 | 0.11, 10.3 | 0.97, 15.4 | 1.20, 12.5 | 5.6, 23 |
+| By the study, from 0.02, with the further feature | 0.94, 17.9 | 1.9, 42 | 0.14, 10.8 | 0.47, 23.2 | 1.20, 18.3 | 3.4, 68 |
+
+Within one size, a constant limit does as well, as the Neyman-Pearson lemma says. But a limit of 0.03 for all studies left the ends of a chain of three variables `unresolved`, so a study may always miss a quarter of an edge.
+In win95pts the lower limit found no edge, and lowered F1 from 0.81 to 0.74, so a study with tables keeps 0.06.
+
 ## The bound
 
 A test bounds the effect given its set. The direct effect is that given the true causes, and `hidden_effects.py` covers the difference: it takes the pooled partial correlation of all features of the pair,
@@ -117,6 +144,8 @@ A derived variable had a bound of 0 with every earlier variable, also with its o
 On seeds from 301, 10 of 397 separated true edges exceed their bound, where release 0.8.0 had 30 of 382 on other seeds. In 7 of the 10, the effect has a hidden cause, and the benchmark's true effect is that given it.
 Where the path through that cause cancels the edge, the distribution is that of a graph without it, so **that is a limit of any method**. The sets of five of the 7 also lack an observed cause. The other three lack two or more weak causes, or exceed the bound by 2%.
 
+In later tuning studies, 33 development edges exceeded their bound, about 3% of those that were separated. Also covering the effect given the earlier end's causes left 29, and a factor of 1.5 on every bound left 11. Neither was kept.
+
 ## Seasons
 
 In `clinical_registry.py` with 49 variables and 200,000 rows, 20 of 52 separated true edges exceeded their bound, and all were seasons, with effects of up to 0.36. The profile's chi-square over 80 frequencies needs a z-score near 8.
@@ -129,7 +158,8 @@ A peak of its periodogram needs 5.6, so a sine wave is now learned where no prin
 | Clear edges `separated` at 120 variables, at the price of a run and at the quarterly price, by the probability alone | 0.51%, 1.95% | 0.36%, 1.59% |
 
 The last row includes one more change: the hidden effect is compared with a notable effect times the residual deviation of the earlier end, since a derived parent can leave it little variance.
-At the quarterly price, the seasons of the small studies stay within the noise, and 9 of 55 separated true edges exceed their bound.
+A flat variable without a learned shape now has a bound of at least 7.6 errors of its profiles, since a weaker wave can stay under the peak of 5.6. In studies of 49 variables that is 0.13 to 0.8.
+It applies only if most of the variable's records have a profile, because a small site also profiles variables that only its noise makes flat. Before that change, at the quarterly price, the seasons of the small studies stayed within the noise, and 9 of 55 separated true edges exceeded their bound.
 
 ## Support of an unresolved pair
 

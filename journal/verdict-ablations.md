@@ -28,6 +28,10 @@ Nothing was deleted. `check_support` and the noise margin are there for stabilit
 
 Loosening a constant only moves along the [trade-off](false-separations.md#the-fourth-feature). The three constants that excuse small effects each remove 5 to 30 false `unresolved` pairs for one more false separation.
 
+A later ablation had 70 development studies of 40 variables, 2 of 300, 12 of `clinical_registry.py` and the discrete networks. Without `check_derived_effects` there were 6 more false edges. Without `check_substitutes`, the clear edges that are
+`separated` at 40 variables rose from 1.07% to 1.22%, and without `check_block_rivals` to 1.11%. `check_sampled_graphs` removed one false edge of andes. The checks for determined ends, dominant conditioners and higher products changed
+at most one pair, but those studies lack their cases. Requiring an edge probability of 0.005 for `check_substitutes` saved about one point of false pairs, but separated a cause from its effect given a near copy. No check was deleted.
+
 ## A lower threshold for few variables
 
 A z-score of 4.5 instead of 5 changed 3 of 5,941 clear edges. Where the noise is over a third of the variance, a dependence needs more than 5 anyway, to stay 2.5 deviations of the noise above independence.

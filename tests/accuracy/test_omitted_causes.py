@@ -1,4 +1,4 @@
-"""A mediator that only a small site records has an imprecise test, which does not refute it."""
+"""Causes that a pair's set lacks, because they are hidden or only a small site records them."""
 
 import pytest
 
@@ -19,3 +19,15 @@ def test_mediator_at_a_small_site_gives_no_false_claim(seed):
     errors = find_errors(case, search_case(case, (6_000, 150_000, 150_000), seed).graph)
 
     assert errors.keys() <= {"unresolved"}
+
+
+def test_many_effects_of_a_hidden_cause_do_not_separate_two_further_ones():
+    loadings = {f"v{index:02}": 0.6 + index / 30 for index in range(24)}
+
+    def generate_effects(rng, row_count, site_index):
+        hidden = rng.normal(size=row_count)
+        return {name: loading * hidden + rng.normal(size=row_count) for name, loading in loadings.items()}
+
+    case = Case(generate_effects, " ".join(f"hidden>{name}" for name in loadings))
+
+    assert not search_case(case, (8000,) * 3).graph.separated
