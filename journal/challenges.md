@@ -70,3 +70,13 @@ So the ranking stayed. The wrong guess was that better values would recover sepa
 
 The stand-in for 1,000 variables has 10 sites, 3 million rows and 300 times the rho, which gives about the noise of 200 Zipf sites with 100 million rows. Earlier stand-ins had ten times that noise,
 or sites so small that the count gate removed variables, and gave 19% to 41%. This one gave 63% before any change. Another 7% of its clear edges are unresolved only because ten sites leave some variables never observed together.
+
+## What remains
+
+**`registry`.** With 300 variables, 1,154 `unresolved` pairs had no edge, and an F1 of 0.90 allows about 330. Of those, 321 have a true edge at another member of the same laboratory block, where the members correlate at 0.98.
+Those alone use up the allowance, and their tests have errors of 0.01 to 0.1. Another 200 touch a block, 230 a sparse panel, and 403 neither. With 100 variables the budget does not bind, and F1 is the same.
+Separating every pair whose fitted probability of a clear edge is under 4% would remove 347 false pairs, lose 16 clear edges, and give about 0.81. No rule on the present tests reaches 0.90 within the limit on separated edges.
+
+**NHANES.** With noise, a wave has an error of 0.035 on each correlation, so nearly four fifths of the unresolved pairs have an inconclusive test or an imprecise separation. Without noise, the largest class is that of open challenges.
+Sex and height stay unresolved because grip strength and lung volume could mediate their relation, and so few waves have those that the test given them has an error of 0.12, or is undefined.
+Weight and waist stay unresolved because the body mass index, which is derived from weight, could replace it. The lower level of a challenge raised the `adjacent` edges from 31 to 41 for one draw.

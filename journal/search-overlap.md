@@ -76,3 +76,9 @@ A moment test that no cohort holds now joins the correlations of the cohorts tha
 | It does not read the repaired pooled matrix | That matrix depends on every site. A bundle conceals a moment test only if a withheld site holds two of its variables, and recomputes all others without that site |
 | Each correlation has its own variance between sites | One ratio for the study would be more stable, but would also depend on every site |
 | A batch averages only its own variables | With 200 sites few sets are unheld, and the whole matrix of 1,000 variables would take seconds |
+
+On ten unused seeds, F1 is 0.91 (0.78 to 0.97), with no false one among 1,320 `adjacent` edges. The target of 0.93 is missed.
+Most remaining pairs are in nearly all sampled graphs: a parent of the later end shares a hidden cause with it, and joins its own parents to that end. Dropping that parent separates them, but a cancellation would too.
+Accepting the set if it separates two such parents at once would add about 0.01, and separate 11 weak true edges in 60 small studies with hidden causes. It was not built.
+
+`fedcausal test` first called such a pair `untestable` although the graph separated it, because it chose a family that no cohort could answer. It now skips those families.

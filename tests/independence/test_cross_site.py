@@ -5,8 +5,11 @@ from itertools import combinations
 import numpy as np
 import pytest
 
+from benchmarks.dense_graphs import LinearModel
 from fedcausal.evidence.wording import describe_test
+from fedcausal.protocol.graph_document import TestKey
 from fedcausal.protocol.settings import Thresholds
+from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.moment_studies import Study
 
 ROW_COUNT = 100_000
@@ -70,3 +73,19 @@ def test_site_with_all_variables_decides_alone():
     summary = Study(sites).summarize_test("x", "y", "z")
 
     assert (summary.verdict, summary.flags, summary.site_count) == ("independent", (), 1)
+
+
+def test_separation_across_sites_is_testable_when_a_family_test_is_requested():
+    model = LinearModel(30, 5, 2, latent_share=0.15)
+    tables = model.create_tables(600_000, 6, held_shares=(0.5, 0.75))
+    result = run_reference(PooledSites(model.dictionary, tables, 1, thread_count=1))
+    keys = [
+        TestKey(item.x, item.y, item.given, method="family")
+        for item in result.graph.separated
+        if not any({item.x, item.y, *item.given} <= set(table.variable_names) for table in tables.values())
+    ]
+
+    tests = result.inspector.decide_tests(keys, Thresholds())
+
+    assert sum("cross_site" in test.summary.flags for test in tests) > 10
+    assert all(test.summary.verdict != "untestable" for test in tests)

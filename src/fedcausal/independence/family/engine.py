@@ -159,7 +159,10 @@ class FamilyEngine:
             self._other_plans.append(dict(by_child))
 
     def find_regression(self, x: int, y: int, given: frozenset[int]) -> int | None:
-        """Return the latest regression that has the pair and `given`, and no other member."""
+        """Return the latest regression that has the pair and `given`, and no other member.
+
+        Some cohort must hold its required variables. Otherwise only a moment test can join several sites.
+        """
         matches = [
             index
             for index, item in enumerate(self.regressions)
@@ -167,6 +170,7 @@ class FamilyEngine:
             and (child := item.regression.child) in (x, y)
             and x + y - child in item.regression.tested
             and item.regression.members <= given | {x, y} - {child} <= item.regression.variables
+            and self._summary.is_held[:, [x, y, *item.regression.required]].all(axis=1).any()
         ]
         return max(matches, default=None)
 
