@@ -83,7 +83,8 @@ In the search, with more studies and the plans left as they were, the false edge
 One study of 500 million rows lost both of its false edges, and went from 93.3% to 92.1%. Admitting only neighbours with a large standard error kept the 93.3%, and both false edges.
 
 Five of the remaining false edges join weight or eGFR to an effect of the other variables of its derivation. A challenge with the derived variable and the causes of its other inputs removed three of them,
-and 3 to 4 points of the clear edges at 120 and 300 variables, so it was not kept. One more was a selector whose subgroup has another mean among the records of a panel. The margin of `check_selectors` now includes that shift.
+and 3 to 4 points of the clear edges at 120 and 300 variables, so it was not kept. Two were edges of eGFR whose input was excluded at 5% to 7% of the effect. The limit of that exclusion fell from 8% to 5%, for 0.2 points of the clear edges at 120 variables.
+At 4%, a count of conditions lost its edge. One more was a selector whose subgroup has another mean among the records of a panel. The margin of `check_selectors` now includes that shift.
 
 ## Wrong marks among 15 variables
 

@@ -27,7 +27,7 @@ PARAMETER_DIGESTS = {
     7: "3cdbd77d9def3788",
     8: "a7ea015db8376987",
     9: "6bf4c70ec360341e",
-    10: "eaa0f880fc68dc5f",
+    10: "5390b8519c4f5aec",
 }
 
 

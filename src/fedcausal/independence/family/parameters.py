@@ -114,7 +114,7 @@ MAX_SMALL_EFFECT = 1.25
 
 # A derived variable has an edge if its inputs' bounds given it are under this share of its effect. A smooth
 # effect of a flag's input leaves far more than the second share.
-MAX_INPUT_SHARE = 0.08
+MAX_INPUT_SHARE = 0.05
 MAX_FLAG_INPUT_SHARE = 0.25
 
 # Sampled graphs
