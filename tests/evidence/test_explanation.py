@@ -100,8 +100,11 @@ def test_every_pair_is_explained_from_stored_answers_alone():
         )
         assert bool(weakest.site_sentence) == (len(weakest.site_effects) < len(holders))
         assert not any(mark.reason.startswith("(Rule") for mark in explanation.marks)
-    for separation in search.graph.separated:
-        assert explainer.explain_pair(separation.x, separation.y).tests[0].summary.verdict == "independent"
+    explanations = [
+        explainer.explain_pair(separation.x, separation.y) for separation in search.graph.separated
+    ]
+    assert all(item.tests[0].summary.verdict == "independent" and not item.notices for item in explanations)
+    assert any(item.paragraphs[-1].startswith("There is no estimate") for item in explanations)
     assert any(edge.is_stable for edge in assess_edges(search.graph, search.inspector))
     assert (len(search.answers), len(search.segments)) == counts
 

@@ -82,6 +82,7 @@ def test_data_change_with_and_without_rosters():
     [
         (("b",), NoisePlan(), "no longer releases a; now releases b."),
         (("a",), NoisePlan(min_record_count=20), "changed min_record_count from 10 to 20."),
+        (("a",), NoisePlan(0.125 - 1e-16, 10, 0.275 + 1e-16), "changed floor_share from 0.9 to 0.275. That"),
     ],
 )
 def test_change_of_an_approval_is_not_called_a_new_snapshot(variable_names, noise_plan, expected_text):
@@ -89,6 +90,7 @@ def test_change_of_an_approval_is_not_called_a_new_snapshot(variable_names, nois
     site = replace(old.sites[0], cohorts=(RosterCohort("2", variable_names, noise_plan, 101),))
     [change] = compare_graphs(graph, graph, old, replace(old, sites=(site,))).input_changes
     assert expected_text in change.description and "snapshot" not in change.description
+    assert "search_rho" not in change.description
 
 
 def test_snapshot_with_a_new_variable_and_other_records_names_both():

@@ -6,12 +6,13 @@ from datetime import date
 import pytest
 
 from fedcausal.coordinator.notifications.conditions import is_budget_low
+from fedcausal.protocol.dictionary import Subgroup, Tier, build_dictionary
 from fedcausal.site.storage.systemd_credential import CREDENTIAL_NAME
 from testbed.calendar import set_date
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import write_export
 from tests.support.commands import run_command
-from tests.support.site_harness import SEARCH_QUERIES
+from tests.support.site_harness import DICTIONARY, SEARCH_QUERIES
 from tests.support.site_steps import pay_for_offer, restart_site
 
 site, approved_site = test_steward_commands.site, test_steward_commands.approved_site
@@ -43,6 +44,37 @@ def test_status_names_each_next_step(site, coordinator, tmp_path):
     assert list_steps(site) == ["budget_low"]
     test_steward_commands.run_command("withdraw", site.path)
     assert list_steps(site) == ["withdrawn"]
+
+
+def remove_variable(name):
+    return DICTIONARY.select_variables(set(DICTIONARY.names) - {name})
+
+
+@pytest.mark.parametrize(
+    ("dictionary", "outdated_name"),
+    [
+        (build_dictionary(DICTIONARY.variables, subgroups=[Subgroup("crp", "female", ("1",))]), "crp"),
+        (remove_variable("crp"), "crp"),
+        # The site has no column bmi.
+        (remove_variable("bmi"), None),
+        (build_dictionary(DICTIONARY.variables, tiers=[Tier("age", 0)]), None),
+    ],
+)
+def test_steward_learns_of_each_dictionary_that_needs_a_new_export(
+    approved_site, coordinator, tmp_path, dictionary, outdated_name
+):
+    site = approved_site
+    [export] = restart_site(site, coordinator).exports
+    assert export.is_defined_by(dictionary) == (outdated_name is None)
+    coordinator.dictionary = dictionary
+    warnings = " ".join(run_command("site", "approve", site.path, "--yes").stderr.split())
+    assert (f"changed or removed {outdated_name}" in warnings) == (outdated_name is not None)
+    assert ("variables_changed" in list_steps(site)) == (outdated_name is not None)
+
+    test_steward_commands.run_command("snapshot", site.path, tmp_path / "export.csv")
+    test_steward_commands.run_command("approve", site.path, "--yes")
+    assert "variables_changed" not in list_steps(site)
+    assert restart_site(site, coordinator).exports[0].is_defined_by(dictionary)
 
 
 @pytest.fixture

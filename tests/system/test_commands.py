@@ -28,6 +28,8 @@ def list_descendants(pid, processes):
 def test_demo_recovers_the_true_adjacencies(tmp_path):
     result = run_fedcausal("demo", "--output", tmp_path)
     assert float(re.search(r"adjacency F1 ([0-9.]+)", result.stdout)[1]) >= 0.95
+    has_unresolved_pairs = '"unresolved"' in (tmp_path / "graph.json").read_text()
+    assert ("counts unresolved pairs as edges" in result.stdout) == has_unresolved_pairs
     assert "cytoscape" in (tmp_path / "report.html").read_text()
     run_fedcausal("verify", tmp_path / "evidence.zip")
 

@@ -19,7 +19,9 @@ def describe_command(
         typer.Option("--check", help="List only the sites whose unit, coding or heap of values differs."),
     ] = False,
     exit_code: Annotated[bool, typer.Option("--exit-code", help="Exit with 1 if a site differs.")] = False,
-    output_format: Annotated[Literal["table", "csv"], typer.Option("--format")] = "table",
+    output_format: Annotated[
+        Literal["table", "csv"], typer.Option("--format", help="How to print the table.")
+    ] = "table",
     credential: CredentialOption = None,
     as_json: JsonOption = False,
 ) -> None:

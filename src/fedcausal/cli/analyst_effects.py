@@ -22,13 +22,17 @@ def _declare_fit_option(help_text: str, *names: str, **limits: Any) -> Any:
     return typer.Option(*names, help=help_text, rich_help_panel=_FIT_PANEL, **limits)
 
 
+ExposureArgument = Annotated[str, typer.Argument(help="The possible cause, such as a drug.")]
+OutcomeArgument = Annotated[str, typer.Argument(help="The variable that it may affect.")]
 FitOption = Annotated[
     bool, _declare_fit_option("Fit the model at the sites, for part of their yearly allowance.", "--fit")
 ]
 ShareOption = Annotated[
     float | None,
     _declare_fit_option(
-        "The part of the allowance to spend. By default, what the width needs.", min=0.001, max=1
+        "The share of the yearly allowance to spend. By default, the least that gives a narrow interval.",
+        min=0.001,
+        max=1,
     ),
 ]
 EstimateOption = Annotated[bool, _declare_fit_option("Show the price of --fit, and stop.", "--estimate")]
@@ -36,8 +40,8 @@ YesOption = Annotated[bool, _declare_fit_option("In a terminal, do not ask to co
 
 
 def estimate_effects_command(
-    exposure: str,
-    outcome: str,
+    exposure: ExposureArgument,
+    outcome: OutcomeArgument,
     given: GivenOption = None,
     measure: Annotated[
         Literal["odds-ratio", "risk-ratio", "risk-difference"] | None,
@@ -71,8 +75,8 @@ def estimate_effects_command(
 
 
 def adjust_command(
-    exposure: str,
-    outcome: str,
+    exposure: ExposureArgument,
+    outcome: OutcomeArgument,
     assumes_no_hidden_confounding: Annotated[
         bool,
         typer.Option(

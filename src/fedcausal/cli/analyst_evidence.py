@@ -10,6 +10,7 @@ from fedcausal.cli.analyst_options import GRAPH_HELP, CredentialOption, JsonOpti
 from fedcausal.cli.analyst_output import print_json, print_line, print_table
 from fedcausal.protocol.errors import InputError
 
+VariableArgument = Annotated[str, typer.Argument(help="The name of a variable.")]
 GraphOption = Annotated[str, typer.Option("--graph", "-g", help=GRAPH_HELP)]
 GivenOption = Annotated[
     list[str] | None, typer.Option(help="The variables to adjust for, separated by commas.")
@@ -20,8 +21,8 @@ _CHECK_STYLES = {"passed": "green", "failed": "red", "partial": "yellow", "skipp
 
 
 def explain_command(
-    x: str,
-    y: str,
+    x: VariableArgument,
+    y: VariableArgument,
     graph: GraphOption = "latest",
     credential: CredentialOption = None,
     as_json: JsonOption = False,
@@ -35,8 +36,8 @@ def explain_command(
 
 
 def decide_test_command(
-    x: str,
-    y: str,
+    x: VariableArgument,
+    y: VariableArgument,
     given: GivenOption = None,
     graph: GraphOption = "latest",
     credential: CredentialOption = None,
@@ -67,8 +68,8 @@ def decide_test_command(
 
 
 def write_dossier_command(
-    x: str,
-    y: str,
+    x: VariableArgument,
+    y: VariableArgument,
     output: Annotated[Path, typer.Option("--output", "-o", dir_okay=False, help="The file to write.")] = Path(
         "dossier.html"
     ),

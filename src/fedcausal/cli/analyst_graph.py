@@ -109,7 +109,7 @@ def export_graph_command(
     credential: CredentialOption = None,
     export_format: Annotated[
         ExportFormat | None,
-        typer.Option("--format", "-f", help="The default is csv, or --output's suffix."),
+        typer.Option("--format", "-f", help="By default the suffix of --output, or else csv."),
     ] = None,
     output: Annotated[
         Path | None, typer.Option("--output", "-o", help="The default is standard output.")
@@ -238,7 +238,7 @@ def show_stability(
 @graph_app.command("download")
 def download_graph(
     output_directory: Annotated[Path, typer.Option("--output", "-o", help="The directory to write to.")],
-    search_id: Annotated[str, typer.Argument()] = "latest",
+    search_id: Annotated[str, typer.Argument(help="A search id, or latest.")] = "latest",
     with_verifier: Annotated[
         bool, typer.Option("--with-verifier", help="Also save the wheel and requirements that recompute it.")
     ] = False,

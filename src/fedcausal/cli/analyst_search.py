@@ -86,7 +86,7 @@ def show_status(
 @search_app.command("list")
 def list_searches(
     credential: CredentialOption = None,
-    limit: Annotated[int, typer.Option(min=1)] = 20,
+    limit: Annotated[int, typer.Option(min=1, help="The number of searches to list.")] = 20,
     offset: Annotated[int, typer.Option(min=0, help="Skip this many of the newest.")] = 0,
     lists_all: Annotated[bool, typer.Option("--all", help="Ignore --limit.")] = False,
     is_published: Annotated[

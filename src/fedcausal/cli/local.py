@@ -428,6 +428,11 @@ def _print_accuracy(graph: "GraphDocument", truth_path: Path) -> None:
         f"{len(score.false_pairs)} false, {len(score.missed_pairs)} missed)",
         "bold",
     )
+    if (resolved_score := accuracy.resolved_adjacency) != score:
+        print_line(
+            f"That counts unresolved pairs as edges. Of the adjacent ones, {resolved_score.correct_count} "
+            f"are correct and {len(resolved_score.false_pairs)} false."
+        )
     for name, count, agreement in (
         ("arrowheads", marks.arrowhead_count, marks.arrowhead_agreement),
         ("tails", marks.tail_count, marks.tail_agreement),

@@ -91,7 +91,10 @@ def init_command(
 
 @cluster_app.command("status")
 def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
-    """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
+    """Show the replicas and the sites. The exit code is 1 if the cluster is degraded.
+
+    The credential of a monitor or any other user is enough.
+    """
     from fedcausal.coordinator.cluster_report import inspect_cluster
 
     connection = connect_as_admin(credential)
@@ -142,9 +145,11 @@ def set_dictionary_command(
     dictionary_path: Annotated[Path, typer.Argument(help="The new variables.csv or study file.")],
     credential: AdminCredential,
 ) -> None:
-    """Replace the variable dictionary. Unless only declarations change, every site repeats `site snapshot`.
+    """Propose a new dictionary. Searches keep the previous one until a quorum of sites can serve this one.
 
-    Only new and changed variables need a steward's approval. Only a change of approved ones is charged.
+    A new variable needs a free `site approve` at every site.
+    A changed or removed variable needs a new export at each site that releases it.
+    A change of only derived_from, tier, cut_points, unit or description needs neither.
     """
     from fedcausal.api import endpoints as api
     from fedcausal.ingest.omop.study_dictionary import load_dictionary
@@ -152,6 +157,7 @@ def set_dictionary_command(
     dictionary = load_dictionary(dictionary_path)
     api.SET_DICTIONARY.call(connect_as_admin(credential), dictionary)
     print_line(f"The dictionary has {len(dictionary.variables)} variables.")
+    print_line("`fedcausal site status` tells each steward whether it needs an approval or a new export.")
 
 
 for module in (operator_identities, operator_replicas, operator_storage):

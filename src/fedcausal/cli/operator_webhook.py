@@ -13,7 +13,10 @@ from fedcausal.cli.operator_options import AdminCredential
 def set_webhook_command(
     url: Annotated[
         str,
-        typer.Argument(envvar="FEDCAUSAL_WEBHOOK_URL", help="Pass a URL with a token in the variable."),
+        typer.Argument(
+            envvar="FEDCAUSAL_WEBHOOK_URL",
+            help="If the URL holds a token, set the environment variable instead.",
+        ),
     ],
     credential: AdminCredential,
     stale_after: Annotated[str, typer.Option(help="The age of a stale official graph, or `never`.")] = "2d",

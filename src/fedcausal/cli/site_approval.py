@@ -31,15 +31,25 @@ def approve_study(
     exclude: Annotated[
         list[str] | None, typer.Option(help="Variables to withhold, separated by commas.")
     ] = None,
-    lifetime_rho: Annotated[float | None, typer.Option(help="The most any patient is ever charged.")] = None,
-    years: Annotated[int | None, typer.Option(help="The number of years that the budget lasts.")] = None,
+    lifetime_rho: Annotated[
+        float | None,
+        typer.Option(help="The privacy budget: the most that any patient is ever charged. At first 1."),
+    ] = None,
+    years: Annotated[
+        int | None, typer.Option(help="The number of years that the budget lasts. At first 5.")
+    ] = None,
     refresh_interval: Annotated[
-        int | None, typer.Option(help="The quarters between full exports: 1, 2 or 4. By default by size.")
+        int | None,
+        typer.Option(
+            help="The quarters between full exports: 1, 2 or 4. By default, the site's size decides."
+        ),
     ] = None,
     search_rho: Annotated[
-        float | None, typer.Option(help="The price of a full export. By default it follows from --years.")
+        float | None, typer.Option(help="The rho of a full export. By default it follows from --years.")
     ] = None,
-    min_record_count: Annotated[int | None, typer.Option(help="The fewest records behind a summary.")] = None,
+    min_record_count: Annotated[
+        int | None, typer.Option(help="The smallest group of records that is released. At least 10.")
+    ] = None,
     evidence: Annotated[
         bool | None, typer.Option("--evidence/--no-evidence", help="Allow answers in evidence bundles.")
     ] = None,
@@ -47,7 +57,8 @@ def approve_study(
         list[str] | None, typer.Option(help="Populations to approve too, separated by commas.")
     ] = None,
     population_rho: Annotated[
-        float | None, typer.Option(help="The price of each of them. By default a fifth of their budget.")
+        float | None,
+        typer.Option(help="The rho of each --population. By default a fifth of the budget for them."),
     ] = None,
     exclude_population: Annotated[
         list[str] | None, typer.Option(help="Populations to approve no longer, separated by commas.")

@@ -118,6 +118,11 @@ def print_dictionary_changes(config: "SiteConfig", dictionary: "Dictionary") -> 
             f"the study's dictionary defines {', '.join(changed_names)} otherwise, and is not approved. Run "
             "`fedcausal site snapshot` again, and then this command"
         )
+    elif outdated_names := config.list_outdated_variables(dictionary):
+        print_warning(
+            f"the study's dictionary has changed or removed {', '.join(outdated_names)}, so no search under "
+            "it can use the present export. Run `fedcausal site snapshot` again"
+        )
 
 
 def print_calendar(calendar: "Calendar") -> None:

@@ -22,7 +22,8 @@ if TYPE_CHECKING:
     from fedcausal.site.storage.directory import SiteDirectory
 
 DictionaryOption = Annotated[
-    Path | None, typer.Option("--dictionary", help="A variables.csv or study file, for the coordinator's.")
+    Path | None,
+    typer.Option("--dictionary", help="A variables.csv or study file to use instead of the coordinator's."),
 ]
 _DATA_HELP = "A Parquet, CSV, SAS or Stata file, a directory of parts, or a study file for --omop."
 
@@ -90,7 +91,7 @@ def freeze_data(
         bool,
         typer.Option(
             "--replace",
-            help="Delete all earlier records, even for under half as many, or for the same export.",
+            help="Discard the earlier records and additions, even if DATA is equal or under half the size.",
         ),
     ] = False,
     allows_absent_variables: Annotated[

@@ -96,9 +96,10 @@ def _find_blocking_step(
         )
     if config.approval is None or config.list_changed_variables(snapshot.dictionary):
         return Step("not_approved", "The export is not approved.", approve_command)
-    if dictionary and (changed_names := config.list_changed_variables(dictionary)):
+    if dictionary and (outdated_names := config.list_outdated_variables(dictionary)):
         cause = (
-            f"The study's dictionary defines {', '.join(changed_names)} otherwise, which needs a new export."
+            f"The study's dictionary has changed or removed {', '.join(outdated_names)}, "
+            "which needs a new export."
         )
         return Step("variables_changed", cause, snapshot_command)
     if dictionary and compute_dictionary_digest(dictionary) not in config.dictionary_digests:

@@ -221,7 +221,7 @@ class PairExplainer:
         return replace(explanation, adjustments=adjustments)
 
     def _add_effects(self, explanation: Explanation, given: Sequence[str]) -> Explanation:
-        """Add a notice with the cause where `estimate_effects` would refuse."""
+        """Add the effects, or else the cause for which `estimate_effects` would refuse them."""
         if self._estimator is None:
             return explanation
         pair, errors = (explanation.x, explanation.y), []
@@ -236,7 +236,11 @@ class PairExplainer:
                 if not given:
                     break
         subject = f"estimate adjusted for {join_some_names(given)}" if given else "unadjusted estimate"
-        return replace(explanation, notices=(*explanation.notices, f"There is no {subject}: {errors[0]}."))
+        sentence = f"There is no {subject}: {errors[0]}."
+        if explanation.status == "separated":
+            # A separation rarely has an estimate. A notice would precede the claim, and seem to weaken it.
+            return replace(explanation, paragraphs=(*explanation.paragraphs, sentence))
+        return replace(explanation, notices=(*explanation.notices, sentence))
 
     def _explain_edge(self, edge: Edge, evidence: Evidence) -> Explanation:
         pair, marks = orient_pair(edge), evidence.explain_marks(edge)

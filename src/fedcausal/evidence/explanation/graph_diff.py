@@ -205,11 +205,14 @@ def _list_release_changes(old: RosterSite, new: RosterSite) -> list[str]:
         changes.append(f"no longer releases {join_names(names)}")
     if names := sorted(new.variable_names - old.variable_names):
         changes.append(f"now releases {join_names(names)}")
-    old_plan, new_plan = (msgspec.structs.asdict(site.cohorts[0].noise_plan) for site in (old, new))
+    old_plan, new_plan = (
+        msgspec.structs.asdict(plan) | {"floor_share": plan.price.floor_share}
+        for plan in (old.cohorts[0].noise_plan, new.cohorts[0].noise_plan)
+    )
     return changes + [
-        f"changed {name} from {value} to {new_plan[name]}"
+        f"changed {name} from {value:.6g} to {new_plan[name]:.6g}"
         for name, value in old_plan.items()
-        if value != new_plan[name]
+        if not math.isclose(value, new_plan[name])
     ]
 
 

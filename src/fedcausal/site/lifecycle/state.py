@@ -290,6 +290,26 @@ class SiteConfig(_Record, frozen=True):
         changed_names.update(item.name for item in set(dictionary.follow_ups) - set(self.approved_follow_ups))
         return sorted(names & changed_names)
 
+    def list_outdated_variables(self, dictionary: Dictionary) -> list[str]:
+        """Return the approved names that keep the newest snapshot out of a search under `dictionary`.
+
+        Beside the changed variables, these are the removed ones, and those with another declaration on which
+        answers depend, such as `applies_if`. They need a new export.
+        """
+        if self.approval is None or (snapshot := self.newest_snapshot) is None:
+            return []
+        names = set(self.approval.variable_names).intersection(snapshot.dictionary.names)
+        frozen = snapshot.dictionary.select_definitions(names)
+        current = dictionary.select_definitions(names.intersection(dictionary.names))
+        return sorted(
+            {item.name for item in set(frozen.variables).difference(current.variables)}
+            | {item.name for item in set(frozen.subgroups).symmetric_difference(current.subgroups)}
+            | {item.name for item in set(frozen.follow_ups).symmetric_difference(current.follow_ups)}
+            | set(frozen.dates).symmetric_difference(current.dates)
+            | set(frozen.counts).symmetric_difference(current.counts)
+            | set(self.list_changed_variables(dictionary))
+        )
+
 
 # A group of fields that commands decide together. Commands in different sections never conflict.
 Section = Literal["cluster", "checkpoint", "withdrawal", "approval", "records"]
