@@ -10,6 +10,7 @@ On a deployed cluster whose sites have not answered yet, start one `inject` besi
 `inject` runs its command, such as `kill -STOP PID`, once the site owes an answer of the round: 0 for
 the summaries, 1 for the families and 2 for the follow-up. With --if-leader it does so while the replica
 derives the round that follows, or searches after round 2. Start that one beside every replica.
+To signal a process group, use the shell's own `kill`: that of procps 4.0.2 reads -1717 as -1, every process.
 """
 
 import argparse

@@ -60,6 +60,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
 | [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
 | [keys-of-former-replicas](keys-of-former-replicas.md) | What a cut-off or removed replica can still do |
+| [large-networks](large-networks.md) | 200 sites, 1,000 variables and 100 million rows |
 | [ledger-protocol](ledger-protocol.md) | The ledger protocol |
 | [local-cluster](local-cluster.md) | The local cluster's processes and ports |
 | [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |

@@ -54,4 +54,8 @@ reuses less. So this workload cannot exceed about 3 times. The leader's process 
 ## The question for separate machines
 
 Processes on one machine share a page cache and a loopback interface. Does the ratio hold when every segment crosses a real network, and is a machine that
-vanishes without closing its connections replaced? This was not measured. The tests cover a paused process, which is replaced after about 9 s.
+vanishes without closing its connections replaced? The tests cover a paused process, which is replaced after about 9 s.
+
+On separate machines of 8 cores, with 40 sites and 240 of 300 variables, one machine took 125.2 and 124.6 s and four took 44.6 and 39.4 s, alternately. The first run of each may include compilation.
+With a worker killed after 12 s, three finished in 55.3 s. All five runs gave the same graphs. A search takes 5 s on one machine and about 6 s on each of four, and the first one 11 to 23 s.
+The single machine had the slowest first search, which favors the ratio. No code changed: the earlier 1.8 came from searches of about 1 s. A machine that vanishes without closing its connections is still not measured.

@@ -61,3 +61,15 @@ The fault checker's profile `disk_wipes` requires a replica to hold every live s
 A patch that excused sealed segments while a majority holds them would have made that check less strict, and the rule that a replica catches up before it votes is older than the goal of one minute.
 So the boot gate waits for the whole archive again, and the membership rules and tests that only the early vote needed are gone. `experiments/early_vote.patch` restores the source.
 The cost is the 95 s above, in place of 16 s. A cluster with an object store does not fetch its cold segments, and that time was not measured.
+
+## Batches
+
+Each small segment cost a request, two thread jobs and two syncs. A request now names 64 segments, the peer reads those of up to 64 kB in one job, and the receiver syncs the directory once.
+Whatever the reply lacks is fetched singly, so only that path decides that a segment is lost. A peer of an earlier release ignores the new field.
+
+With 100,000 segments on 4 cores, alternately, the replica voted after 23.7, 20.8 and 23.5 s, and release 0.9.0 after 174, 138 and 140 s. The disk was shared with other work.
+A first version ran all batches before any single fetch. The first snapshot resets every connection, so all batches could fail within milliseconds. The two now alternate.
+
+The minute holds for the number of files, and not for their bytes: five years of 40 sites have about 60 GB. Only an object store avoids that, and its time is still not measured.
+
+The backfill was a task of its own so that the gate could pass without it. The gate now fetches the archive itself, and the wait for free space, which only a voter could reach, is gone.

@@ -53,3 +53,47 @@ Written before the run. On one machine the clients take the replicas' cores, and
 4. What breaks first at 500 sites?
 
 That needs 5 replicas, 4 compute machines that also run the clients, 3 replicas for the large study at the same time, and 12 machines for its sites, each with 8 cores.
+
+The run had 14 machines for the sites, for their memory. [large-networks](large-networks.md) answers the first and the last question, and [compute-pool](compute-pool.md) the third.
+
+## Profiles of the readers
+
+Nothing had been profiled, and both guesses above were incomplete. With 180 sites an uncached explanation took 89 ms and an effect 32 ms, since both grow with the sites.
+
+| Cause | Share of a profile | Change | Gain by itself |
+|---|---|---|---|
+| Each site's answer repeats the round's query, which was decoded and expanded for each | 39% of the readers, while they load | Only the bodies are decoded. This also serves planning and searching | Not timed alone |
+| Each forked reader built its own scales | 31% | The parent builds them once, in forks. A fork that a read of tests caused skipped that, and no longer does | 18% of the samples to none |
+| The curve of a logistic odds ratio iterated over all cohorts until the slowest converged | 19% of an explanation | A kernel iterates each by itself | 4.1 to 0.5 ms a call, equal to 1e-12 |
+| Cohorts were pooled through a dense matrix of cohorts by sites | 4% | `reduceat` | 0.12 to 0.03 ms a call |
+| Every new test segment changed the key of all cached tests | Not profiled | The first graph's segments are tried first | Not timed alone |
+| A child counted with all of its parent's memory, so a graph of 7 GB would get one | | It counts with what it has copied, and at least a tenth | Six children |
+
+A replica on its own machine now loads the official graph unasked. At 200 sites and 1,000 variables, reads that arrived during a load waited 67 s.
+What remains there is diffuse: score intervals 23%, loading a family for all sites 20% (0.3 to 0.5 s each), adjustment sets 12%.
+
+## Profiles of the event loop
+
+On separate machines, three replicas served 1,592 to 1,831 reads a second at 40 sites, with every event loop saturated, at about 1.6 ms a read. No function had over 4% of the samples.
+Four changes, measured together, gave 2,214 to 2,497: a direct call of the route (Starlette's layers had about a sixth), a wake-up only by a read's own confirmation (6%), no status for the list of members (3%), and a cache of decompressed explanations (1%).
+
+Five replicas serve only 1.1 to 1.2 times as much. The followers' loops were 64% to 80% busy and the leader's 98%, and even a read of a status took 79 ms. A quorum round passes the leader's loop twice, in about three iterations each.
+
+| Attempt | Result |
+|---|---|
+| Starting 2 or 4 reads in an iteration, in place of 8, to shorten the leader's iterations | 2,112 and 2,095 reads a second, against 2,336 and 2,321. Not kept |
+| uvloop | Not built. Its sockets bypass the relays through which the fault checker impairs links |
+| Clients that avoid the leader, or HTTP in several processes | Not built. Either is the likely next step |
+
+The API probes between replicas take 4% of a loop with three replicas, and 9% with five.
+
+## A paused leader
+
+| Version | Longest request, by run |
+|---|---|
+| The listener accepts one connection in each iteration | 4.5 s |
+| It accepts eight | 2.1, 3.8 and 2.2 s |
+| A read also waits 2.2 s for a quorum, in place of 1.5 s | 2.7, 2.2 and 1.6 s |
+
+In the run of 3.8 s the election ended 1.7 s after the pause. Reads at the followers had timed out by then, and their clients tried the next replica, which for half of them is the paused one.
+Three runs do not show that no election is slower.

@@ -23,8 +23,9 @@ from fedcausal.protocol.roles import Role, includes_role
 from fedcausal.protocol.study_names import qualify_search_id
 
 DEFAULT_MAX_BODY_BYTES = 512 << 10
-# Short, so that a client moves on quickly from a replica that is cut off.
-QUORUM_TIMEOUT = 1.5
+# A client soon moves on from a replica that is cut off. An election under load takes up to 1.7 s, and a read
+# that outlasts it is not sent on to the failed leader.
+QUORUM_TIMEOUT = 2.2
 
 
 class Consistency(Enum):
