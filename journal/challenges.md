@@ -80,3 +80,6 @@ Separating every pair whose fitted probability of a clear edge is under 4% would
 **NHANES.** With noise, a wave has an error of 0.035 on each correlation, so nearly four fifths of the unresolved pairs have an inconclusive test or an imprecise separation. Without noise, the largest class is that of open challenges.
 Sex and height stay unresolved because grip strength and lung volume could mediate their relation, and so few waves have those that the test given them has an error of 0.12, or is undefined.
 Weight and waist stay unresolved because the body mass index, which is derived from weight, could replace it. The lower level of a challenge raised the `adjacent` edges from 31 to 41 for one draw.
+
+**False edges on `registry`.** An unused seed with 300 variables has F1 0.74, and 7 false of 906 `adjacent` edges. Four of them end at one laboratory value. With the same plan, the earlier level of a challenge gives the same seven,
+and so does a search without the refutation of derived rivals. Their cause was not traced.
