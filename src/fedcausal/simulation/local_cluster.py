@@ -3,12 +3,10 @@
 import contextlib
 import fcntl
 import math
-import os
 import secrets
 import shutil
 import socket
 import tempfile
-import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -23,13 +21,12 @@ from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.simulation.forked_process import ForkServer
 from fedcausal.simulation.local_study import LocalStudy, derive_site_secret
-from fedcausal.simulation.node import Node, build_node_environment
+from fedcausal.simulation.node import LOOPBACK_HOST, Node, build_node_environment, bypass_proxy
 from fedcausal.site.lifecycle.enrolment import enrol_site
 from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.connection import Credential, read_credential
 from fedcausal.transport.credentials import create_client_context
 
-_HOST = "127.0.0.1"
 # Below every usual ephemeral range, so that no outgoing connection takes the port of a stopped replica.
 _PORTS = range(10000, 16000)
 
@@ -65,7 +62,7 @@ class LocalCluster:
         except BlockingIOError:
             self._lock_file.close()
             raise InputError(f"the cluster in {self.directory} is already running") from None
-        _bypass_proxy()
+        bypass_proxy()
         try:
             if self.sites and not self.fork_server:
                 self.fork_server = ForkServer(
@@ -209,7 +206,8 @@ def create_local_cluster(
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedcausal-")))
             stack.callback(_remove_node_directories, directory)
         addresses = [
-            ReplicaAddress(_HOST, reserve_port(stack), reserve_port(stack)) for _ in range(replica_count)
+            ReplicaAddress(LOOPBACK_HOST, reserve_port(stack), reserve_port(stack))
+            for _ in range(replica_count)
         ]
         layout = init_cluster(directory, study.dictionary, addresses, list(study.site_paths))
         if awaits_sites:
@@ -222,11 +220,11 @@ def reserve_port(stack: contextlib.ExitStack) -> int:
     for _ in _PORTS:
         port = secrets.choice(_PORTS)
         with contextlib.ExitStack() as attempt, contextlib.suppress(OSError), socket.socket() as probe:
-            attempt.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((_HOST, port))
-            probe.bind((_HOST, port))
+            attempt.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind((LOOPBACK_HOST, port))
+            probe.bind((LOOPBACK_HOST, port))
             stack.push(attempt.pop_all())
             return port
-    raise FedcausalError(f"no port from {_PORTS.start} to {_PORTS.stop - 1} is free on {_HOST}")
+    raise FedcausalError(f"no port from {_PORTS.start} to {_PORTS.stop - 1} is free on {LOOPBACK_HOST}")
 
 
 def _remove_node_directories(directory: Path) -> None:
@@ -234,13 +232,6 @@ def _remove_node_directories(directory: Path) -> None:
     with ThreadPoolExecutor() as pool:
         for path in [*directory.glob("sites/*"), *directory.glob("replicas/*")]:
             pool.submit(shutil.rmtree, path, ignore_errors=True)
-
-
-def _bypass_proxy() -> None:
-    """An outbound proxy cannot reach this machine's loopback interface. The nodes inherit the setting."""
-    hosts = urllib.request.getproxies().get("no", "")
-    if hosts != "*" and _HOST not in hosts.split(","):
-        os.environ["no_proxy"] = f"{hosts},{_HOST}".lstrip(",")
 
 
 def _measure_size(path: Path) -> int:

@@ -6,16 +6,26 @@ import signal
 import subprocess
 import sys
 import threading
+import urllib.request
 from collections.abc import Sequence
 from pathlib import Path
 
 from fedcausal.simulation.forked_process import ForkedProcess, ForkServer
 
+LOOPBACK_HOST = "127.0.0.1"
 _LOG_TAIL_SIZE = 4000
 _COMMAND_PREFIX = (sys.executable, "-P", "-m", "fedcausal.simulation.node_main")
 
 
+def bypass_proxy() -> None:
+    """An outbound proxy cannot reach this machine's loopback interface."""
+    hosts = urllib.request.getproxies().get("no", "")
+    if hosts != "*" and LOOPBACK_HOST not in hosts.split(","):
+        os.environ["no_proxy"] = f"{hosts},{LOOPBACK_HOST}".lstrip(",")
+
+
 def build_node_environment() -> dict[str, str]:
+    bypass_proxy()
     # Every parallel pass has its own threads, so idle BLAS threads would only slow the start.
     return os.environ | {"OPENBLAS_NUM_THREADS": "1"}
 
