@@ -86,6 +86,10 @@ Five of the remaining false edges join weight or eGFR to an effect of the other 
 and 3 to 4 points of the clear edges at 120 and 300 variables, so it was not kept. Two were edges of eGFR whose input was excluded at 5% to 7% of the effect. The limit of that exclusion fell from 8% to 5%, for 0.2 points of the clear edges at 120 variables.
 At 4%, a count of conditions lost its edge. One more was a selector whose subgroup has another mean among the records of a panel. The margin of `check_selectors` now includes that shift.
 
+On development seeds from 401, with 76 studies of 40 variables, 10 of 120 and 3 of 300, there were 10 false in 12,422 edges at the price of a run, and 8 in 9,386 at the quarterly price. The errors cluster: one study had three.
+On seeds 401 to 440, the challenges of omitted causes removed only 4 of 19 false edges, so the tuning seeds overstated their gain. Seven of the other 15 were at a derived variable or an input, and the tighter exclusion removed none of them.
+Two sets of errors remain open: an input that stands in for its derived variable together with a third variable, and an order that puts a common effect first.
+
 ## Wrong marks among 15 variables
 
 In 199 random networks, 17 of 2,494 marks were wrong, and 13 of the 783 in networks with hidden causes. Nearly all came from an edge that paths cancel within its error, so that the wrong graph is the sparser one, and most sampled orders agree with it.
