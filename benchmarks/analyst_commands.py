@@ -1,4 +1,4 @@
-"""Times what follows a publication: the download, `verify`, and each analyst command and client call.
+"""Times what follows a publication: the download, each analyst command and call, another search, `verify`.
 
 python benchmarks/analyst_commands.py STUDY [--cores 8] [--megabits 100] [--skip commands verify]
 
@@ -21,7 +21,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedcausal.client import Client
-from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_search import SEARCH_ID, LocalSearch
 from fedcausal.simulation.local_study import open_study
@@ -142,6 +142,11 @@ def main():
         if "commands" not in options.skip:
             with Client(cluster.read_credential()) as client:
                 time_reads(client, graph, Path(directory_name))
+        with Client(cluster.read_credential()) as client:
+            start = time.perf_counter()
+            client.submit_search(SearchSettings(thresholds=Thresholds(min_effect=0.01)), "other")
+            client.wait_for_search("other")
+            print(f"search with other settings: {time.perf_counter() - start:.2f} s", flush=True)
         if "verify" not in options.skip:
             print(f"verify: {time_command('verify', results)}")
 
