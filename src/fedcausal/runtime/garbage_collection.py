@@ -4,8 +4,9 @@ import gc
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-# The default of 700 makes the collector scan a search's facts and findings again and again.
-_YOUNG_OBJECT_THRESHOLD = 1_000_000
+# The default of 700 makes the collector scan a search's facts and findings again and again. A search of
+# 1,000 variables keeps several million objects.
+_YOUNG_OBJECT_THRESHOLD = 10_000_000
 
 
 @contextmanager

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_effect_norms
+from fedcausal.numerics.compilation import compile_kernel
 
 _MIN_CANCELLATION_PROBABILITY = 0.002
 # For each child: the number of further causes that are tried, from the largest partial correlation.
@@ -48,9 +49,9 @@ def _change_parents(
     effects = measure_effect_norms(summary, y, parents)
     ranked = np.argsort(-effects, kind="stable")[: len(parents) + 1 + _MAX_ADDED_COUNT].tolist()
     others = [item for item in ranked if item not in parents and item != y]
-    last_positions, changed, all_counts = np.maximum(positions, positions[:, [y]]), [], []
+    last_positions, changed, all_counts = np.maximum(positions, positions[:, [y]], order="C"), [], []
     for variable in [*sorted(parents), *others[:_MAX_ADDED_COUNT]]:
-        counts = (positions[:, variable, None] > last_positions).view(np.uint8).sum(axis=0, dtype=np.uint16)
+        counts = _count_later_samples(positions[:, variable].copy(), last_positions)
         counts = counts if variable in parents else len(positions) - counts
         counts[variable] = 0
         if counts.any():
@@ -61,3 +62,15 @@ def _change_parents(
         np.reshape(changed, (-1, len(effects))),
         np.array(all_counts, np.uint16).reshape(-1, len(effects)),
     )
+
+
+@compile_kernel
+def _count_later_samples(
+    own_positions: NDArray[np.int16], positions: NDArray[np.int16]
+) -> NDArray[np.uint16]:
+    """Return, for each column of `positions`, the number of samples in which `own_positions` is later."""
+    counts = np.zeros(positions.shape[1], np.uint16)
+    for sample, own_position in enumerate(own_positions):
+        for column in range(len(counts)):
+            counts[column] += np.uint16(own_position > positions[sample, column])
+    return counts

@@ -21,7 +21,8 @@ from fedcausal.runtime.cores import count_usable_cores
 # The work of a chunk, in cells. Smaller chunks make the threads wait for the interpreter lock, and larger
 # ones leave the cache.
 _MIN_CHUNK_WORK, _MAX_CHUNK_WORK = 2048, 32768
-_CHUNKS_PER_CORE = 4
+# A few cores need several chunks each to balance their load. On many, more chunks only cost time.
+_MIN_CHUNK_COUNT = 16
 # Of one chunk in all strata, at up to 24 bytes each.
 _MAX_CELL_COUNT = 1_500_000
 
@@ -52,7 +53,7 @@ class BatchRunner:
         # An elimination of n primary slots costs about as much as n * n / 16 cells.
         slot_counts = np.append(self.slot_counts.primary, 0).astype(np.int16)[batch.z[first_rows]]
         work[first_rows] += slot_counts.sum(axis=1) ** 2 // 16
-        chunk_work = work.sum() // (_CHUNKS_PER_CORE * count_usable_cores())
+        chunk_work = work.sum() // max(count_usable_cores(), _MIN_CHUNK_COUNT)
         max_work = min(_MAX_CHUNK_WORK, _MAX_CELL_COUNT // max(len(self.strata), 1))
         chunk_indices = np.cumsum(work) // max(min(chunk_work, max_work), _MIN_CHUNK_WORK)
         bounds = np.flatnonzero(np.diff(chunk_indices, prepend=-1, append=-1))
