@@ -6,6 +6,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import astuple, replace
 
 from benchmarks.fitted_effects.levels import fit_level_effects
@@ -77,7 +78,7 @@ def test_site_without_the_highest_level_gives_the_mean_of_its_other_cuts():
 
 def test_stored_fits_without_cut_estimates_keep_their_common_odds_ratio():
     fits = fit_cuts()[1]
-    stored = [replace(fit, result=replace(fit.result, cut_estimates=())) for fit in fits]
+    stored = [replace(fit, result=replace(fit.result, cut_estimates=UNSET)) for fit in fits]
     new, old = (list_stored_effects(items)[-1] for items in (fits, stored))
     assert astuple(old.combined) == pytest.approx(astuple(new.combined), rel=0.01)
     assert get_margin(old.sites[0]) >= get_margin(new.sites[0])

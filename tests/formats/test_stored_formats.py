@@ -75,8 +75,9 @@ def check_new_graph_is_verified(client, cluster, directory, release):
     if release not in EARLIER_COMMITS or not LocalGraph(directory / "results").roster.plan:
         assert report.outcome == "verified", unchecked
         return
-    # The sites have paid for the earlier release's plan, so it stays. Only that release can derive it.
-    assert report.outcome == "incomplete" and list(unchecked) == ["plan"], unchecked
+    # The sites have paid for the earlier release's plan, and fit, so both stay. Only it can derive them.
+    expected_names = ["plan", "fits"] if release in RELEASES_WITH_EXPLANATIONS else ["plan"]
+    assert report.outcome == "incomplete" and list(unchecked) == expected_names, unchecked
     assert f"commit {EARLIER_COMMITS[release]}" in unchecked["plan"].summary
     options = ["--roster-from", directory / "new.zip", "--seed", SEED, "--no-report"]
     run_fedcausal("reference", directory / "study", "-o", directory / "reference", *options)

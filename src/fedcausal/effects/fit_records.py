@@ -56,7 +56,8 @@ class Estimand(msgspec.Struct, frozen=True):
     # Sentences about the model, which follow each estimate.
     notes: tuple[str, ...] = ()
     # If the only contrast compares two levels: the share of the records in the second. Otherwise 0.
-    exposed_share: float = 0.0
+    # It is unset in an earlier release's fit, whose signed bytes must not change.
+    exposed_share: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class ModelCohort(msgspec.Struct, frozen=True):
@@ -191,8 +192,8 @@ class FitResult(msgspec.Struct, frozen=True):
     effects: tuple[Effect, ...] = ()
     # Why there is no effect.
     refusal: str = ""
-    # For a cut of an ordinal outcome: what the common odds ratio needs. Empty before release 0.10.0.
-    cut_estimates: tuple[CutEstimate, ...] = ()
+    # For a cut of an ordinal outcome: what the common odds ratio needs. Unset before release 0.10.0.
+    cut_estimates: tuple[CutEstimate, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class Fit(msgspec.Struct, frozen=True):

@@ -99,7 +99,7 @@ def _read_cut(fit: Fit, effect: Effect) -> dict[tuple[str, str], tuple[float, ..
     assert fit.result
     contrast_index = [item.label for item in fit.plan.estimand.contrasts].index(effect.contrast)
     rows: dict[tuple[str, str], tuple[float, ...]] = {}
-    for item in fit.result.cut_estimates:
+    for item in fit.result.cut_estimates or ():
         if item.contrast_index == contrast_index:
             cohort = fit.plan.cohorts[item.cohort_index]
             variances = item.sampling_variance, item.noise_variance, item.predicted_variance
