@@ -82,6 +82,8 @@ class ObjectServer:
     def pause(self):
         """Connections open, and get no response."""
         self._process.send_signal(signal.SIGSTOP)
+        # The other threads keep serving until the one that receives the signal is scheduled.
+        os.waitpid(self._process.pid, os.WUNTRACED)
         try:
             yield
         finally:
