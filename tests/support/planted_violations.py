@@ -190,10 +190,15 @@ class HistoryEditor:
         return entry
 
 
+def flip_record_bit(test):
+    """Reversing the record would not change that of an untestable pair, which has only zeros."""
+    test["record"] = f"{int(test['record'][0], 16) ^ 1:x}{test['record'][1:]}"
+
+
 @register_violation("P1", " was {")
 def change_test_record(editor):
     test = editor.get_test()
-    test["record"] = test["record"][::-1]
+    flip_record_bit(test)
     editor.append_read(f"{editor.tests_path}/find", [test], request={"keys": [test["summary"]["key"]]})
 
 
@@ -566,7 +571,7 @@ def vote_before_repair(editor):
 @register_violation("P1", " was {")
 def change_record_in_upgrade(editor):
     test = editor.get_test()
-    test["record"] = test["record"][::-1]
+    flip_record_bit(test)
     editor.append_read(f"{editor.tests_path}/find", [test], request={"keys": [test["summary"]["key"]]})
 
 
