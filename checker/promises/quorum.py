@@ -7,12 +7,14 @@ from fnmatch import fnmatchcase
 import numpy as np
 
 from checker.exports import Exports
+from checker.history import Exchange
 from checker.observations import Observations
 from checker.wire import Json
 from fedcausal.protocol.roster import NoisePlan
 
 # An upgrade to another answer version changes the ids of a site's cohorts.
 _UPGRADE_REASONS = ("other_release", "snapshot_changed")
+_EARLIER_RESTRICTION_DETAIL = "the site no longer offers all the stored variables"
 # The quorum is measured on noisy counts.
 _RECORD_FRACTION_TOLERANCE = 0.005
 
@@ -217,6 +219,21 @@ def _check_exclusions(observations: Observations) -> Iterator[str]:
         for _, status in reads
         for site in status["excluded_sites"]
         if site["reason"] != ("not_stored" if status["settings"]["kind"] == "stored_only" else "timeout")
+        and not (site["name"] in upgraded_nodes and _is_earlier_leaders_label(observations, reads, site))
     }
     for site, reason in sorted(exclusions.keys() - causes):
         yield f"site {site} was excluded as {reason} without such a cause, in {exclusions[site, reason]}"
+
+
+def _is_earlier_leaders_label(
+    observations: Observations, reads: list[tuple[Exchange, Json]], site: Json
+) -> bool:
+    """Release 0.6.0 says this of a site that is upgraded during a search, before it compares the versions."""
+    if (site["reason"], site["detail"]) != ("not_approved", _EARLIER_RESTRICTION_DETAIL):
+        return False
+    upgrade_times = {
+        fault.node: fault.time for fault in observations.history.faults if fault.kind == "upgrade"
+    }
+    first_read = next(exchange for exchange, status in reads if site in status["excluded_sites"])
+    last_replica_time = max(upgrade_times.get(name, 0.0) for name in observations.plan.replica_urls)
+    return upgrade_times[site["name"]] < first_read.end < last_replica_time
