@@ -373,3 +373,13 @@ def test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_r
     with suppress(LedgerError):
         if (stated_rho := build_ledger_report(tmp_path / "copy").spent_rho) < spent_rho:
             raise PrivacyLimitError(f"the report states rho {stated_rho} for {spent_rho}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command stores an offer without approval")
+def test_confirmed_site_is_not_called_unapproved_before_its_service_starts(deployment):
+    deployment.wait_for_new_cohorts(())
+    deployment.write_backup()
+    deployment.site.stop()
+    deployment.restore_backup()
+    confirm_spending(deployment.site.directory, 0, TIMEOUT)
+    assert deployment.get_site_status().state != "not_approved"
