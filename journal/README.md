@@ -65,6 +65,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [local-cluster](local-cluster.md) | The local cluster's processes and ports |
 | [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |
 | [membership](membership.md) | Membership changes |
+| [method-review-of-0.10.0](method-review-of-0.10.0.md) | An independent search for false claims from the method's changes |
 | [misfit-allowance](misfit-allowance.md) | The misfit allowance |
 | [missing-codes](missing-codes.md) | Undeclared codes for missing values |
 | [missing-values](missing-values.md) | Missing values in the moment test |

@@ -8,7 +8,7 @@ from fedcausal.discovery.checks import pair_checks as checks
 from fedcausal.discovery.checks.coverage import check_remote_sets
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
-from fedcausal.discovery.skeleton.rivals import remove_refuted_rivals
+from fedcausal.discovery.skeleton.rivals import is_contradicted, remove_refuted_rivals
 from fedcausal.discovery.skeleton.statuses import ALL_CHECKS, decide_skeleton
 from fedcausal.discovery.support import check_support
 from fedcausal.independence.verdicts import VerdictRule
@@ -97,6 +97,21 @@ def test_two_effects_of_a_season_do_not_separate_it_from_a_third():
         return {"time": time, "b": b, "c": c, "d": add_noise(rng, 0.5 * (b + c) + 0.2 * season)}
 
     assert Search(Case(generate_columns, ""), (100_000,) * 3).get_status("time", "d") != "separated"
+
+
+def test_only_causes_that_their_tests_confirm_prove_a_common_effect():
+    def generate_columns(rng, row_count, site_index):
+        a, b, x = rng.normal(size=(3, row_count))
+        y = add_noise(rng, 0.4 * x)
+        return {"a": a, "b": b, "c": add_noise(rng, 0.6 * (a + b + x + y)), "x": x, "y": y}
+
+    search = Search(Case(generate_columns, ""))
+    evidence, (a, c) = search.evidence, search.get_pair("a", "c")
+    key = evidence.tests[search.get_pair("x", "y")].key._replace(given=frozenset({c}))
+    refuted_tests = {**evidence.tests, (a, c): evidence.tests[a, c]._replace(verdict=Verdict.INDEPENDENT)}
+
+    assert is_contradicted(evidence.summary, evidence.tests, evidence.orders, key)
+    assert not is_contradicted(evidence.summary, refuted_tests, evidence.orders, key)
 
 
 def test_pair_that_another_set_cancels_is_unresolved():

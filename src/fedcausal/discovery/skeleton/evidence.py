@@ -14,7 +14,7 @@ from fedcausal.discovery.skeleton.alternatives import Neighbourhoods, list_alter
 from fedcausal.discovery.skeleton.edge_probabilities import estimate_edge_probabilities
 from fedcausal.discovery.skeleton.hidden_effects import measure_hidden_effects
 from fedcausal.discovery.skeleton.measured_sets import find_measured_sets
-from fedcausal.discovery.skeleton.omitted_causes import list_omitted_cause_keys
+from fedcausal.discovery.skeleton.omitted_causes import is_unheld_explanation, list_omitted_cause_keys
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.parent_selection import Parents, list_moment_keys
 from fedcausal.discovery.skeleton.remote_sets import RemoteChallenge, find_remote_challenges
@@ -256,13 +256,17 @@ class Evidence:
         return remove_refuted_rivals(self.summary, self.tests, self.orders, edge, given)
 
     def _find_omitted_causes(self, joined: Sequence[Test]) -> list[TestKey]:
-        """The coverage checks handle a set that no site can test."""
         edges = [test for test in joined if test.verdict == Verdict.DEPENDENT]
         keys = list_omitted_cause_keys(
             self.summary, self.orders, self.test_columns, self.neighbourhoods.is_linked, edges
         )
         keys = (key for key in keys if self._remove_rivals(self.tests[key.pair], key.given) == key.given)
-        return [test.key for test in self.tester.run_tests(list(keys)) if test.verdict != Verdict.UNTESTABLE]
+        return [
+            test.key
+            for test in self.tester.run_tests(list(keys))
+            if test.verdict != Verdict.UNTESTABLE
+            or is_unheld_explanation(self.summary, self.tests[test.key.pair], test.key.given)
+        ]
 
     def _is_contradicted(self, key: TestKey) -> bool:
         return is_contradicted(self.summary, self.tests, self.orders, key) and is_predicted(

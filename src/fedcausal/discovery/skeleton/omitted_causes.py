@@ -19,6 +19,9 @@ from fedcausal.independence.family.verdicts import Test, TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_correlation_norm
 
+# Slopes that differ between sites can make the pooled matrix understate a path by this factor.
+_PATH_RATIO = 2.0
+
 
 def list_omitted_cause_keys(
     summary: Summary,
@@ -50,3 +53,20 @@ def list_omitted_cause_keys(
                     and measure_correlation_norm(summary, cause, end, given, None) > limits[cause]
                 ):
                     yield TestKey(x, y, summary.add_selectors(given | {cause}) - {x, y})
+
+
+def is_unheld_explanation(summary: Summary, edge: Test, given: frozenset[int]) -> bool:
+    """Return whether no site holds the pair with `given`, and the path through an added member may explain
+    `edge`. The coverage checks handle only two variables that are never observed together.
+    """
+    x, y, parents, _ = edge.key
+
+    def measure_link(cause: int, end: int) -> float:
+        # The partial correlation joins different sites, whose differences can cancel it.
+        sets = (frozenset[int](), parents)
+        return max(measure_correlation_norm(summary, cause, end, item, None) for item in sets)
+
+    return not summary.is_held[:, [x, y, *given]].all(axis=1).any() and any(
+        _PATH_RATIO * measure_link(cause, x) * measure_link(cause, y) > abs(edge.effect)
+        for cause in given - parents
+    )

@@ -132,8 +132,13 @@ def is_contradicted(summary: Summary, tests: Mapping[Pair, Test], orders: Orders
         return False
 
     def list_witnesses(variable: int, end: int, is_given: bool) -> Iterator[Test]:
-        causes = orders.certain_causes[variable] - {x, y}
-        own_tests = [tests.get((cause, end)) or tests[end, cause] for cause in sorted(causes)]
+        # Selective recording can bias the pooled matrix, and so give every sampled graph a false cause.
+        causes = [
+            cause
+            for cause in sorted(orders.certain_causes[variable] - {x, y})
+            if (tests.get((cause, variable)) or tests[variable, cause]).verdict != Verdict.INDEPENDENT
+        ]
+        own_tests = [tests.get((cause, end)) or tests[end, cause] for cause in causes]
         own_tests = [test for test in own_tests if (variable in test.key.given) == is_given]
         return (test for test in own_tests if is_witness(summary, test, variable))
 

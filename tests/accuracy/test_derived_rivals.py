@@ -1,0 +1,50 @@
+"""A risk score that causes outcomes, while its main input has many more effects."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedcausal.protocol.dictionary import Derivation
+from testbed.accuracy_harness import Case, find_errors, search_case
+
+OUTCOME_COUNT, AGE_EFFECT_COUNT = 4, 8
+
+
+def create_score_case(seed):
+    """The score adds up age and some flags. A flag may also cause an outcome directly."""
+    model_rng = np.random.default_rng(seed)
+    flag_count = int(model_rng.integers(3, 6))
+    weights, slopes = model_rng.uniform(0.15, 0.6, flag_count), model_rng.uniform(0.05, 0.35, OUTCOME_COUNT)
+    age_slopes, intercepts = model_rng.uniform(0, 0.6, flag_count), model_rng.uniform(-4.5, -2, OUTCOME_COUNT)
+    is_direct = model_rng.random((OUTCOME_COUNT, flag_count)) < 0.3
+    direct_slopes = model_rng.uniform(-0.3, 0.3, is_direct.shape) * is_direct
+    flag_names = [f"f{index}" for index in range(flag_count)]
+
+    def generate_columns(rng, row_count, site_index):
+        age = rng.normal(size=row_count)
+        flags = np.array([rng.random(row_count) < expit(slope * age - 1.5) for slope in age_slopes])
+        score = age + weights @ flags
+        columns = {"age": age, "score": score, **dict(zip(flag_names, flags, strict=True))}
+        columns |= {f"h{index}": 0.3 * age + rng.normal(size=row_count) for index in range(AGE_EFFECT_COUNT)}
+        for index in range(OUTCOME_COUNT):
+            predictor = slopes[index] * score + direct_slopes[index] @ flags
+            if index % 2:
+                columns[f"y{index}"] = rng.random(row_count) < expit(intercepts[index] + 2 * predictor)
+            else:
+                columns[f"y{index}"] = 0.4 * predictor + rng.normal(size=row_count)
+        return columns
+
+    edges = ["age>score", *(f"age>{name} {name}>score" for name in flag_names)]
+    edges += [f"age>h{index}" for index in range(AGE_EFFECT_COUNT)]
+    edges += [f"score>y{index}" for index in range(OUTCOME_COUNT)]
+    edges += [f"f{flag}>y{outcome}" for outcome, flag in np.argwhere(is_direct)]
+    return Case(generate_columns, " ".join(edges), derivations=(Derivation("score", ("age", *flag_names)),))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the score is wrongly refuted as a rival of age"
+)
+def test_weak_effect_of_a_score_gives_its_main_input_no_edge():
+    case = create_score_case(111)
+
+    assert "false" not in find_errors(case, search_case(case, (60_000,) * 3, 111).graph)
