@@ -77,9 +77,55 @@ records of the pair with a possible separator. That suggests the noise and the c
 nothing reuses the memory, so all comparisons passed, as did a test that fills freed memory. With many threads, `verify` failed twice. Four threads on one `malloc` arena gave
 20 different solutions of one system, and that is now a test.
 
+## The order sampler
+
+A timeline of a whole `run` on 32 idle cores showed a first plan of 8 s on `consortium` and 47 s on `registry` (40 million rows, seed 8), mostly on one core. The pilot chain alone took about 17 s of the latter.
+`perf` by basic block gave 26% to the scalar scan for the best parent, and 35% to the swaps that change no parent. These are CPU seconds of one chain, as single runs on a busy Xeon. Every step keeps the sampled orders' bits.
+
+| Change | `consortium`: pilot, chain | `registry`: pilot, chain |
+|---|---|---|
+| Before | 3.4, 2.1 | 4.0, 3.4 |
+| A vectorized loop without divisions flags the few possible parents. Each fit keeps its pair costs, so a plain swap is two loads | 2.3, 1.4 | 3.1, 2.2 |
+| Rows start at a cache line and have whole vectors | 2.0, 1.2 | 2.4, 1.8 |
+
+The earlier branch-free scan had failed because it kept two divisions for each lane.
+
+**The pilot is shorter.** Only its last order is used: for the bias share, the joint causes and the corrected variances. It now has 12 sweeps after the coarse ones instead of 50, and takes about a third of the time.
+This can change a plan, so 18 stored studies of the tuning seeds compared its outcome with that of the long pilot, and with a long pilot from another seed.
+The edge count stayed within 6%. The joint causes had the same count in 18 studies (17 with another seed), and the decision to correct variances was the same in 16 (16). The bias share moved by at most 0.01 in 17, and by 0.06 in one, where another seed moved it by 0.03.
+No graph was scored for this change alone.
+
+## 32 threads were slower than 4
+
+On 32 cores the moment tests of that `registry` run took 17.5 s, although 2 threads took 13 s for a study of 10 million rows. Each chunk called the kernel once for each of 40 strata, and every call passed the interpreter lock on.
+One call now reads all strata by their addresses. Tasks that are mostly Python get at most 4 threads. The table has seconds on 32 idle cores after both changes, for both rounds and the search of `registry` with 10 million rows, one run each.
+
+| Threads for those tasks | Loading the strata | Annotating records | Family tests | Replicates of the marks |
+|---|---|---|---|---|
+| 1 | 2.1 | 0.9 | 3.7 | 2.3 |
+| 2 | 2.2 | 0.9 | 2.6 | 1.4 |
+| **4** (two runs) | 1.9-2.2 | 0.6-0.7 | 1.3 | 1.1-1.2 |
+| 8 | 2.4 | 1.2 | 1.3 | 1.1 |
+
+The moment tests took 5.2 to 5.5 s with four chunks for each core, 4.9 s with two and 4.2 s with one. A smaller least chunk did not help.
+
+## Further kernels
+
+Each kept the digests of both rounds and of the graph on the stored studies, except that the last was checked by the rounds' digests and the tests only.
+
+| Change | Before | After |
+|---|---|---|
+| The solver eliminates whole padded vectors | 25 and 120 µs for 30 and 60 conditioners | 10 and 42 µs |
+| A hub's variance takes one kernel call, and the hubs run on threads | 1.0 s on `registry` with 10 million rows; 5.6 s with 40 million | 0.3 s with 10 million |
+| Smaller sets are selected without updating the whole matrix | 1.1 s on a clinical study | Not among the profile's entries |
+| The bias of omitted terms is one kernel call | 0.5 s on `consortium` | Not among the profile's entries |
+| The orders that allow a set are counted in a kernel, and the cycle collector waits for 10 million objects | About 4 s and 6 s at 1,000 variables | Not measured alone |
+
+Computing `regress_features` in panels that fit the first-level cache gained 30% with 60 conditioners, and lost a factor of 2 to 3 with 6 to 15. It was removed.
+A sampling thread in Python misled the first profile: it gets the interpreter lock when a kernel releases it, so it overstated the kernels. `py-spy --nonblocking` does not.
+
 ## What remains
 
-Two attempts to time these stages on 32 idle cores ran out of time while the sites' answers were computed in one process.
-
-The first round has two Gibbs chains in sequence, of 1 to 2 s each, and a third of the size after them. Python remains for each site (about 50 ms), for each pair (about 10 µs in each stage)
-and for each edge (about 1 ms). Without the Python, the chains and the kernels would take an estimated 4 s on `consortium` and 6 s on `registry`.
+The profile is flat: at 300 variables few functions of the Python loops over sites, pairs and edges have over 0.3 s, but together they have more than half of the time.
+Forking the loops over edges would cost about 0.2 s each time and lose the result cache, so it could pay only on dense graphs and at 1,000 variables. It was not built.
+Nor was starting on each site's answer as it arrives: loading all strata takes 0.6 to 2.2 s, which bounds that gain.

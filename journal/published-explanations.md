@@ -58,3 +58,12 @@ they were freed, which f615fa70 fixed. That is the likely cause, but the failing
 - On 32 cores the report and the bundle of `consortium` take 9.7 s, against a target of 5 s. Loading before the fork takes about 1.5 s, and the bundle needs a second worker, which starts cold. The other phases were not timed separately.
 - Each family answer quotes its query: 17 MB of the 85 MB. Deflate would reduce that to 3 MB, but gains only 12% on the sums. Storing each query once needs a new answer layout, and was not built.
 - The report is rendered after the explanations are committed, in a second fork. Rendering it in the first would save that step on the leader only.
+
+## Tables once, and `verify` in parallel
+
+On 32 cores, the children of `registry` with 40 million rows used 322 CPU seconds, although one process explains a graph of that size in about 100. Each child built the feature tables of nearly every variable for 40 cohorts.
+A first fork now builds each variable's scale and tables once, and returns them to the parent, which forks again. The children then used 170 CPU seconds, and those of `consortium` 55 instead of 76. The first fork takes about 1.2 s, so `consortium` gains little wall time.
+The explanations kept their bytes.
+
+`verify` recomputed the tests, replayed the search and recomputed the explanations in sequence. One more child now does the first and the last beside the replay, and its result is discarded if the replay fails.
+With the faster order sampler, `consortium` went from 16 s to about 11. On `registry`, the derivation of the first round alone takes about as long as the target.
