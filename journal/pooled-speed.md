@@ -90,3 +90,9 @@ imports and loading of answers take as long as the wait.
 - Higher glibc thresholds for `mmap` and trimming removed 4% of the page faults and no time.
 - `os._exit` after the last file would save 0.05 s (busy). It skips finalizers, so it was not adopted.
 - typer imports pydantic to convert arguments, which takes 0.1 s (busy).
+
+## With family rounds
+
+The figures above are those of the method without families. Release 0.10.0 derives a plan, passes over the records twice more, samples nine chains of orders, and explains every edge for the report.
+On one idle core its call takes 8.4 to 8.8 s, against 3.9 to 4.1 s for tetrad-port's PC, with 4 false edges instead of 13. BOSS had not ended after a minute.
+The target needs 2 s, and eight chains on one core probably take longer than that. So no tuning was attempted.

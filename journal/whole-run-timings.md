@@ -7,6 +7,25 @@ Each stage's own gain is in [coordinator-speed](coordinator-speed.md), [publishe
 Of the remaining 66 s, the sites take about 40: freezing, summaries and family rounds. The first plan takes 10 s and uses few cores, while the sites are idle.
 Neither overlapping these stages nor a keyed sample of the records has been tried.
 
+## Release 0.10.0
+
+It reaches 1.8 times on `consortium`: 52 to 63 s against 93 to 97 s. The target would be 31 s, and the sites' CPU time alone fills 32 cores for 28 s. So no scheduling can reach it, unless the passes become about twice as cheap.
+The coordinator and the results leave most cores idle for another 18 s.
+
+A timeline of the busy cores, by the role of each process, showed no polling delay that matters. The sites saturate the machine, except for about 1 s at the end of each round and 3 to 4 s at the end of the summaries.
+
+| Change | Gain by itself |
+|---|---|
+| The check for totals keeps 256 sums and maxima, so its loop vectorizes | 0.82 to 0.27 CPU seconds for a site of 810,000 rows |
+| The check for missing codes counts distinct values without their inverse indices, and reads its sample in order | 0.86 to 0.40 CPU seconds for that site, and 0.55 to 0.17 for one of 114,000 rows |
+| The sites' fork server starts before the command's own imports | Not measured alone; the two imports take about 1 s each |
+| The sites are killed and their directories removed during the download | Not measured alone; the shutdown took about 1 s |
+
+Higher glibc thresholds for `mmap` changed neither the page faults nor the time of freezing. A higher priority for the large sites was not tried.
+Timings on the virtual machine vary with its host: the slowest of the three runs waited ten times longer for the host's processors than the others.
+
+## Earlier measurements
+
 The sections below are earlier measurements. Unless stated, they used 6 vCPUs of a busy AMD EPYC Zen 5 host, at commit `48f8edd`. `7dbabd9` is nearly release 0.8.0.
 
 ## Separate machines
