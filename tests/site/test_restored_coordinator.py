@@ -375,11 +375,13 @@ def test_ledger_report_of_an_old_copy_does_not_understate_the_spending_after_a_r
             raise PrivacyLimitError(f"the report states rho {stated_rho} for {spent_rho}")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the command stores an offer without approval")
 def test_confirmed_site_is_not_called_unapproved_before_its_service_starts(deployment):
     deployment.wait_for_new_cohorts(())
     deployment.write_backup()
     deployment.site.stop()
     deployment.restore_backup()
     confirm_spending(deployment.site.directory, 0, TIMEOUT)
-    assert deployment.get_site_status().state != "not_approved"
+    status = deployment.get_site_status()
+    assert status.state == "unconfirmed" and "its service has sent no offer" in status.detail
+    deployment.site.start()
+    assert deployment.run_search() > 0

@@ -229,6 +229,8 @@ class Offer(msgspec.Struct, frozen=True):
     populations: Annotated[tuple[OfferedPopulation, ...], Meta(max_length=MAX_APPROVED_POPULATION_COUNT)] = ()
     # The site's release accepts `FamilyQuery.max_record_count`.
     can_sample: bool = False
+    # Only with the status "not_approved": a steward's command sent this for a site that has an approval.
+    awaits_service: bool = False
 
     @property
     def exports(self) -> tuple[OfferedExport, ...]:

@@ -276,7 +276,7 @@ async def _classify_site(
     context: Context, name: str, offer: Offer, dictionary: Dictionary
 ) -> api.SiteStateName:
     site = context.state.sites[name]
-    if site.is_offer_unconfirmed and context.state.counts_in_quorum(name):
+    if (site.is_offer_unconfirmed or offer.awaits_service) and context.state.counts_in_quorum(name):
         return "unconfirmed"
     if site.is_withdrawn:
         return "withdrawn"

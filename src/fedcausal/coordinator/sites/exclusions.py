@@ -60,6 +60,9 @@ async def find_site_change(store: Store, site: RosterSite) -> ExcludedSite | Non
 def describe_empty_offer(name: str, offer: Offer) -> ExcludedSite:
     if exclusion := find_recovery_exclusion(name, offer):
         return exclusion
+    if offer.awaits_service:
+        detail = "the steward has confirmed the site's spending, and its service has sent no offer since"
+        return ExcludedSite(name, "unconfirmed", detail)
     if offer.status == "no_export":
         return ExcludedSite(
             name, "no_export", "the steward has approved the study, but no export is in service"
@@ -110,7 +113,11 @@ def find_offer_exclusion(name: str, site: SiteState, offer: Offer) -> ExcludedSi
         )
         return ExcludedSite(name, "unconfirmed", detail)
     if offer.status != "approved":
-        return find_recovery_exclusion(name, offer)
+        return (
+            describe_empty_offer(name, offer)
+            if offer.awaits_service
+            else find_recovery_exclusion(name, offer)
+        )
     if site.public_key is None:
         detail = "the site has not confirmed its approval since its token was replaced"
         return ExcludedSite(name, "unconfirmed", detail)

@@ -63,7 +63,9 @@ def confirm_spending(directory: SiteDirectory, missing_rho: float, timeout: floa
     """
 
     def build_offer() -> Offer:
-        return build_empty_offer(directory.read_config(), directory.read_keys())
+        offer = build_empty_offer(config := directory.read_config(), directory.read_keys())
+        is_usable = config.approval is not None and not (config.is_withdrawn or offer.recovery_reason)
+        return replace(offer, awaits_service=is_usable)
 
     def accept_ledger(ledger: ReplicatedLedger) -> None:
         try:
