@@ -119,6 +119,8 @@ def test_official_graph_is_loaded_before_its_first_read(cluster, graph, client, 
     async def refuse_call(call, attachment):
         raise AssertionError(f"a loaded reader sent {call}")
 
+    # The leader's own task for the explanations uses `handle_read_call` too, and loads its answers.
+    wait_until(lambda: next(services.store.state.iterate_official_searches()).publication.explanations)
     cluster.run_coroutine(preload_graph())
     monkeypatch.setattr(services, "handle_read_call", refuse_call)
     for x, y in itertools.combinations(graph.variables, 2):
