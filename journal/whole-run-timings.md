@@ -22,7 +22,7 @@ A timeline of the busy cores, by the role of each process, showed no polling del
 | The sites are killed and their directories removed during the download | Not measured alone; the shutdown took about 1 s |
 
 Higher glibc thresholds for `mmap` changed neither the page faults nor the time of freezing. A higher priority for the large sites was not tried.
-Timings on the virtual machine vary with its host: the slowest of the three runs waited ten times longer for the host's processors than the others.
+Timings on the virtual machine vary with its host: the pair of runs that includes the slowest waited about eight times longer for the host's processors than the others.
 
 ## Earlier measurements
 
