@@ -42,3 +42,30 @@ The leader's 8 cores took 16 s for the explanations, while 16 cores at the follo
 So each replica now takes every third batch (`coordinator.explanation_parts`), and the merged bytes are those of one process. The leader computes a part itself if the request fails, or takes twice as long as its own part.
 
 Racing the followers was rejected: cancelling a task kills the worker that has the engine. A compute pool moves the whole task to one other machine, which gains nothing. The floor is the link: the bundle and the report have 110 MB, or 9 s at 100 Mbit/s.
+
+## Final runs
+
+Commit 07656b68, seed 601. With the sample, packing would have decided the rounds, so the sites got 13 machines of 8 cores. All machines were Zen 5 this time, so **the gain over the development runs is partly the processor's.**
+During the first runs, later studies' exports were being generated on the sites' machines, at the lowest priority.
+
+| Generator | Rho | Run | Seconds | Report and bundle | `verify` | Other settings | Clear `adjacent` | Arrowhead | False edges | Wrong marks |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Development | 0.125 | From the exports | 101.5 | 16.6 | 25.8 | 5.5 | 92.6% | 64.1% | 0 | 2 |
+| Development | 0.031 | | 29.7 | 15.4 | 19.2 | 4.2 | 90.9% | 62.2% | 0 | 2 |
+| Development | 0.031 | Deaths at 0.5, 11.0 and 26.7 s; the leader stopped at 23.2 s | 46.7 | 21.2 | 14.7 | 6.2 | 92.3% | 61.8% | 0 | 2 |
+| Development | 0.125 | `tier` column | 28.7 | 16.4 | 20.8 | 3.6 | 95.8% | 83.5% | 0 | 0 |
+| Development | 0.031 | Deaths at 0.5, 18.3 and 33.4 s; the leader's power at 11.5 s | 53.3 | 22.2 | 18.8 | 7.1 | 92.3% | 61.8% | 0 | 2 |
+| Held-out | 0.125 | From the exports | 87.2 | 16.2 | 19.0 | 4.9 | 96.1% | 67.1% | 3 | 0 |
+| Held-out | 0.031 | | 30.5 | 15.2 | 20.2 | 5.2 | 95.9% | 65.7% | 5 | 2 |
+| Held-out | 0.125 | Deaths at 0.4, 11.3 and 28.7 s; the leader stopped at 27.2 s | 48.5 | 19.4 | 24.0 | 5.2 | 96.2% | 66.0% | 2 | 0 |
+| Held-out | 0.031 | `tier` column | 32.6 | 16.1 | 17.0 | 3.5 | 97.6% | 84.5% | 2 | 4 |
+| Development | 0.031 | The largest site unrounded, with 6 GB of memory left | 36.3 | 15.1 | 22.0 | 6.1 | 91.8% | 62.5% | 0 | 2 |
+
+The two development runs with faults published the same bytes, although the leader failed in different rounds. The share of `adjacent` edges moves by a point between rosters, so 92% at the quarterly price is within reach but not met.
+
+- **The held-out study exceeds the limit on false edges** in every run. Its pairs were not examined, so that the generator stays held out.
+- **The early load was not seen to pay.** The rounds now last 6 to 10 s. A death is recorded after 5 to 6 s, and a new leader records none for 10 s, so every search after a fault still spent 2 to 3 s on loading.
+  It needs longer rounds, as on slower processors or links. Neither it nor the division of the explanations was timed by itself.
+- **The report and the bundle miss 15 s** by up to 2 s, and by up to 7 s with a replica down. The bundle's end arrives after 14 to 16 s, of which the link needs 8.
+- **After the power loss, the new leader took 5 s more for the first plan,** although it should have had its own copy by then. The cause was not found. In the other two runs the failover cost about 1 to 3 s.
+- **One of 13 simultaneous first downloads failed** while a replica was stopped. The client gave up after its 30 s of retries, and its last attempt ended because a live replica did not answer a probe. So `check` missed that machine's three sites.
