@@ -8,7 +8,7 @@ import zipfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from checker.serving.record import GUEST, OUTSIDER, POPULATIONS, USERS, Read, ServingRecord
+from checker.serving.record import GUEST, OUTSIDER, POPULATIONS, USERS, WITHHOLDING_SITE, Read, ServingRecord
 from checker.wire import Json
 
 # A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
@@ -17,6 +17,10 @@ _FOLLOW_UP_SHARE = 0.15
 _GZIP_PATTERN = re.compile(rb"H4sI[A-Za-z0-9+/]+=*")
 # With this many digits, a number identifies one statistic.
 _STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect\w*|estimate)":(-?\d+\.\d{6,})')
+# The effect at one site that does not withhold its evidence stays visible.
+_OTHER_SITE_PATTERN = re.compile(
+    rb'"estimate":[^,]+,"lower":[^,]+,"upper":[^,]+,"site":"(?!%s")' % WITHHOLDING_SITE.encode()
+)
 
 
 def check_access(record: ServingRecord) -> Iterator[str]:
@@ -56,12 +60,17 @@ def check_responses(record: ServingRecord) -> Iterator[str]:
         yield "the run has read no statistic of some study"
     for (study, resource, state), items in digests.items():
         is_concealed = state in ("withheld", "stale")
-        forbidden = {
-            value for name in statistics if is_concealed or name != study for value in statistics[name]
-        }
         for item in items:
             content = expand_body(record.bodies[item])
-            if found := [value for value in forbidden if value in content]:
+            own_content = _OTHER_SITE_PATTERN.sub(b"", content) if state == "withheld" else content
+            found = [
+                value
+                for name in statistics.keys() - {study}
+                for value in statistics[name]
+                if value in content
+            ]
+            found += [value for value in statistics[study] if is_concealed and value in own_content]
+            if found:
                 yield f"{resource} of study {study} has statistic {found[0]!r} in state {state}: {item}"
         # These have no statistic.
         is_public = re.search(r"/(roster|adjustment|view|edges|separations)", resource[1])
