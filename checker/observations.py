@@ -278,7 +278,15 @@ class Observations:
 
     @cached_property
     def submissions(self) -> list[tuple[Exchange, messages.Submission]]:
-        return list(self.find_site_requests("POST", messages.ANSWERS_PATH, messages.Submission))
+        submissions = []
+        for exchange, fields in self.find_site_requests("POST", messages.ANSWERS_PATH, dict[str, Any]):
+            if self.plan.earlier_python:
+                # A reason of release 0.6.0, which skips a test and excludes no site.
+                refusals = fields.get("refusals", ())
+                fields["refusals"] = [item for item in refusals if item["reason"] != "quota_exhausted"]
+            content = msgspec.msgpack.encode(fields)
+            submissions.append((exchange, msgspec.msgpack.decode(content, type=messages.Submission)))
+        return submissions
 
     @cached_property
     def releases(self) -> list[Release]:

@@ -3,6 +3,37 @@
 The independent reproduction scripts were written against 0.3.0 and are not in this repository. Each exits with 1 while its bug is present, 0 when the promise holds,
 and 2 on a harness error, which is no pass. `--control` leaves the trigger out. Some fixes refuse a step that a script took for granted.
 
+## Release 0.10.0
+
+A model that wrote none of the product ran these once, with `testbed/ported_cases.patch`, on commits from 597fe657 to 1ec419fe. Two runs that found their port in use were repeated. `open/rollback`, `open/exports`, `exports/`, `graphs/`, `input`, `method` and `privacy` ran on the last commits.
+
+| Group | Cases | Hold | Do not hold | Stop in the harness | Not run |
+|---|---|---|---|---|---|
+| `open/rollback`, also with `--direct` and `--control` | 15 | 15 | 0 | 0 | 0 |
+| `open/exports`, `open/effects`, `exports/`, `graphs/` | 19 | 19 | 0 | 0 | 0 |
+| `faults/` | 8 | 8 | 0 | 0 | 0 |
+| `scale/bug_*` | 3 | 2 | 0 | 0 | 1 |
+| `input` | 25 | 25 | 0 | 0 | 0 |
+| `method` | 37 | 32 | 1 | 0 | 4 |
+| `loss` | 19 | 16 | 0 | 3 | 0 |
+| `evidence` | 20 | 14 | 0 | 2 | 4 |
+| `stall` | 28 | 18 | 0 | 8 | 2 |
+| `privacy` | 28 | 12 | 0 | 1 | 15 |
+
+`k7_cancellation` is the known issue. `old_site_disk_reverts_records --refresh` and `odds_ratio_of_independent_rare_pair` hold only with their ports, for the reasons in the next section. The product keeps its rule that a second export of a period waits,
+because a routine export would otherwise use up a site's one correction. The forgeries are in `tests/evidence/`. There was no time for the other cases that were not run.
+
+| New port | Edit |
+|---|---|
+| `faults/harness.py` | A labelled read without a quorum now has concealed statistics, so `leader_disk_stall` exits with 1 as written whenever it reads the hung replica. The port accepts only a labelled graph that equals the complete one under the checker's rule for concealment |
+| `bug_unusable_variable_pauses_search add`, `removed_variable_pauses_searches` | They declare `patient_id` |
+| `dictionary_change_pauses_search_forever` | The search may publish under the earlier dictionary instead of pausing. It must still publish |
+| `rising_progress_holds_search`, `stress_harness.py`, `many_cohorts_exhaust_descriptors` | They import the moved modules, and the mock sites send the offer's new fields. The last two still do not reach their triggers |
+
+The mock site of `long_error_fails_search`, `inconsistent_marginal_fails_search` and `unrequested_answer_breaks_verify` is excluded before it sends its trigger, so these count as stopped, whatever their exit code.
+With the port, the first exits with 1, because its search waits out the mock's 300 s. `late_duplicates_revert_administration`, `official_slots_block_search`, `reading_site_times_out_after_four_link_outages`, `stability_overstates` and `many_cohorts_exhaust_descriptors`
+miss a precondition, which was not traced. `equal_addition_is_dropped` was not examined. `offer_exceeds_size_limit` needs identifiers, and the rest use removed fields or quotas.
+
 ## Answer version 4
 
 A model that wrote none of the redesign ran the scripts once each, on commit 1264e69 with the fixes below. It also wrote the ports, and nobody has checked them independently or run them on an earlier release.
