@@ -205,7 +205,13 @@ The `registry` scenario has 12 variables and a million records, which double. Ev
 These sites are far below the size that the quarterly price suits, and the true graph has 51 of the 66 possible edges, so most edges stay unresolved. A quarter's additions are under a sixteenth of an export,
 so few were sealed. The run has no fit and no correction within a quarter.
 
-**Not shown:** the method's error limits over many studies in the first and the last year, and the effect of a departed site's plan on the claims.
+The benchmark has since moved to the development generator and the default calendars, and scores each year. [The manual](../docs/accuracy.md#five-years) has its run of every fourteenth night.
+Years 2 to 4 lay between the first and the last in their confirmed edges, and had no false claim either. No site timed out in that run, since an absent site rarely owes an answer.
+
+Two attempts to simulate every night were ended early, on a machine with two to three runnable threads for each core. They took about 5 s a night, so five years would have needed over two hours.
+The longer one, with 7 sites and 500,000 records, reached night 492. In a profile of the other, the sites' nightly additions took about half of that time, and waiting for the search about a third.
+
+**Not shown:** every night of the five years on a real replica, and the error limits over many such studies. A departed site's plan changes [8% of the marks](../docs/accuracy.md#stability), against a goal of 5%.
 
 ## Options
 

@@ -66,3 +66,15 @@ The other six need a bound on how far the pooled matrix can understate a path wh
 The second generator (`tests/accuracy/test_derived_rivals.py` has its linear form; seeds 1 to 120) is chosen against the prior odds of a rival. One false edge of 0.9.0 is gone, and four are new. Two of those vanish with
 the earlier level of a challenge, and the other two without the refutation of derived rivals. So both changes do make false edges, but 3.8 and 4.7 in 1,000 do not differ significantly,
 and [the stored clinical studies](challenges.md) gained clear edges without a new false one. Both stay, with an expected failure. In both releases, 145 of the 480 effects of the score are `separated` from it.
+
+## The fixes on the reporting seeds
+
+The 30 clinical studies of [the manual](../docs/accuracy.md#clinical-registries) ran through `fedcausal run` before and after both fixes, with the same files and noise. Nothing was tuned between the two runs.
+
+| Without tiers | Before, 07656b68 | After, 1ec419fe |
+|---|---|---|
+| False `adjacent` edges | 12 of 12,452 | 12 of 12,444 |
+| Wrong marks | 7 of 9,292 | 7 of 9,277 |
+| `registry`, seed 601 | 1 false of 1,029 | 1 false of 1,025 |
+
+So the fixes cost 8 edges there, and removed no error. Their gain is shown only on the studies that found them.
