@@ -29,7 +29,7 @@ The 51 have the seeds 1101 to 1149 and 1170, and 1111 again after its fix. They 
 | Runs | Report | Status |
 |---|---|---|
 | `rollbacks` 1111 | P5: a graph lacked an approved site | Fixed (find 3). The seed passes since |
-| `minority_override` 1137 | P9: a false `adjacent` edge with full support, which other noise separates. Three sites hold the pair, with a heterogeneity of 0.92 and an effect of 0.012 | Open, and not traced. bc88cdff gives the same |
+| `minority_override` 1137 | P9: a false `adjacent` edge with full support, which other noise separates. Three sites hold the pair, with a heterogeneity of 0.92 and an effect of 0.012 | Open. The mean effect has a lower bound of 0, so the verdict comes from the test of the sites' own effects. The true path runs through an ordinal variable. Why two sites show an effect is not traced. bc88cdff gives the same |
 | `site_failures` 1142 | P9: other noise separates a true `adjacent` edge | Open, and not traced. bc88cdff gives the same |
 | `restore` 1133 and 1170 | P5: reads of the latest graph took over 10 s | Open. In 1133 the first reads after the restore took 6 to 10 s on all five replicas. They need concealment, and so probably waited for a worker's start. 1170 was not examined |
 | `slow_parts` 1016, during the development | No status named a follower at 1 Mbit/s within 16 s. Writes continued | Open. Three clusters shared four cores, and the detectors need the other links to be faster |
