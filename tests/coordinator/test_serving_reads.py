@@ -119,12 +119,18 @@ def test_official_graph_is_loaded_before_its_first_read(cluster, graph, client, 
     async def refuse_call(call, attachment):
         raise AssertionError(f"a loaded reader sent {call}")
 
-    # The leader's own task for the explanations uses `handle_read_call` too, and loads its answers.
-    wait_until(lambda: next(services.store.state.iterate_official_searches()).publication.explanations)
+    run_task, read_tasks = services._interactive_readers.run_task, []
+
+    async def run_task_without_calls(task, handle_call):
+        read_tasks.append(task)
+        return await run_task(task, refuse_call)
+
     cluster.run_coroutine(preload_graph())
-    monkeypatch.setattr(services, "handle_read_call", refuse_call)
+    # Only the readers are restricted, because other workers explain earlier tests' graphs meanwhile.
+    monkeypatch.setattr(services._interactive_readers, "run_task", run_task_without_calls)
     for x, y in itertools.combinations(graph.variables, 2):
         assert client.explain_pair(x, y).roster_version == graph.roster_version
+    assert read_tasks
 
 
 def test_result_and_refusal_are_computed_once(graph, client, tasks):
