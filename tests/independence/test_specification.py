@@ -28,6 +28,7 @@ PARAMETER_DIGESTS = {
     8: "a7ea015db8376987",
     9: "6bf4c70ec360341e",
     10: "5390b8519c4f5aec",
+    11: "5390b8519c4f5aec",
 }
 
 

@@ -14,6 +14,7 @@ _RELEASES = {
     7: "commit 82b404f",
     8: "commit 23f69ef",
     9: "commit 597fe65",
+    10: "commit 70a0624",
 }
 
 
