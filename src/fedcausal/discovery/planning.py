@@ -1,7 +1,7 @@
 """Derives one round of the query plan: a function of a roster's dictionary and stored answers."""
 
 from dataclasses import replace
-from itertools import chain
+from itertools import chain, compress
 from typing import Literal
 
 import numpy as np
@@ -21,12 +21,14 @@ from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Round
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import (
     FamilyQuery,
     FamilyRound,
     QuerySizeError,
     Table,
     build_family_query,
+    validate_family,
     validate_family_query,
 )
 from fedcausal.protocol.plans import RoundContent, StoredInputs, choose_max_record_count
@@ -97,6 +99,9 @@ def build_round(
         _build_families(engine, regressions, round_name),
         _build_tables(engine.roster.dictionary, tabulated),
     )
+    # One invalid family would fail every search. Moment tests decide the pairs of an omitted regression.
+    is_valid = [_are_valid(engine.roster.dictionary, group) for group in families]
+    regressions, families = list(compress(regressions, is_valid)), list(compress(families, is_valid))
     query, count = _build_query(engine.roster, families, tables, round_name)
     design = RoundDesign(regressions[:count] + tabulated, families[:count] + [[] for _ in tabulated], orders)
     return RoundContent(query, encode_design(design))
@@ -140,6 +145,15 @@ def _build_families(
             ]
         )
     return families
+
+
+def _are_valid(dictionary: Dictionary, families: list[IndexedFamily]) -> bool:
+    try:
+        for family in families:
+            validate_family(dictionary, family.query)
+    except InputError:
+        return False
+    return True
 
 
 def _build_query(

@@ -309,7 +309,7 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
             raise QuerySizeError(f"the family query has {count} {name}; expected 1 to {limit}")
     for index, family in enumerate(query.families):
         try:
-            _validate_family(dictionary, family)
+            validate_family(dictionary, family)
         except InputError as error:
             raise InputError(f"family {index} (response {family.response.variable!r}): {error}") from None
 
@@ -345,7 +345,7 @@ def _validate_tables(dictionary: Dictionary, query: FamilyQuery) -> None:
         raise QuerySizeError(f"the family query has {cell_count} cells; the limit is {MAX_CELL_COUNT}")
 
 
-def _validate_family(dictionary: Dictionary, family: Family) -> None:
+def validate_family(dictionary: Dictionary, family: Family) -> None:
     for feature in family.features:
         _validate_feature(dictionary, feature)
         if isinstance(feature, Missing) and feature.variable not in family.optional:

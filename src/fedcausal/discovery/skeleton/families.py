@@ -67,6 +67,7 @@ def build_family(
         for item in regression.members
         if item != summary.selectors.get(child) or not summary.is_binary(item)
     )
+    optional = (members | regression.tested) - regression.required
     coefficients = estimate_coefficients(summary, response, members, earlier_fits)
 
     is_holder = summary.is_held[:, [child, *regression.required]].all(axis=1)
@@ -90,12 +91,15 @@ def build_family(
         for term in (first._replace(position=1), second), (first, second._replace(position=1)):
             if all(position < len(summary.bases[variable].features) for variable, position in term):
                 weights[term] = _ADJUSTING_WEIGHTS[2]
-    masks = _choose_masks(summary, regression)
+    masks = _choose_masks(summary, regression, optional)
     mask_terms = [(FeatureId(variable, MASK_POSITION),) for variable in sorted(set(masks.values()))]
     kept = set(sorted(weights, key=partial(_rank_term, summary))[: MAX_TERM_COUNT - len(mask_terms)])
     weights = {term: value for term, value in weights.items() if term in kept} | dict.fromkeys(
         mask_terms, _ADJUSTING_WEIGHTS[0]
     )
+    # A query's `optional` must have the variable of each mask, and no variable without a term.
+    optional &= {feature.variable for term in weights for feature in term}
+    largest_shares = summary.observed_shares[[child, *regression.required]].max(axis=0)
 
     def get_feature(variable: int, position: int) -> Feature:
         if position == MASK_POSITION:
@@ -114,17 +118,16 @@ def build_family(
         coefficients=tuple(_round_coefficient(coefficients.get(term, 0.0)) for term in ((), *weights)),
         optional=tuple(
             names[item]
-            for item in sorted((members | regression.tested) - regression.required)
-            if summary.observed_shares[[child, *regression.required], item].max()
-            < parameters.MIN_COMPLETE_SHARE
+            for item in sorted(optional)
+            if item in masks or largest_shares[item] < parameters.MIN_COMPLETE_SHARE
         ),
-        residual_deviation=round(float(np.clip(np.sqrt(variance), 0.2, 1)), 3),
+        residual_deviation=round(float(np.clip(np.sqrt(max(variance, 0)), 0.2, 1)), 3),
         complete_share=round(complete_share, 3),
         weight=round(weight, 3),
         term_weights=tuple(weights.values()),
     )
     if summary.has_follow_up(child) and (follow_up := summary.dictionary.get_follow_up(names[child])):
-        max_count = None if summary.is_binary(child) else summary.bases[child].max_outcome
+        max_count = None if summary.is_binary(child) else min(summary.bases[child].max_outcome, MAX_MAGNITUDE)
         rate = build_rate_family(follow_up, (), max_count)
         query = replace(query, response=rate.response, link=rate.link, exposure=rate.exposure)
     terms = ((), *weights)
@@ -210,11 +213,11 @@ def _choose_products(
     return weights
 
 
-def _choose_masks(summary: Summary, regression: Regression) -> dict[int, int]:
-    """Return, for each optional variable that complete cases can lack, the variable whose mask it shares."""
+def _choose_masks(summary: Summary, regression: Regression, optional: frozenset[int]) -> dict[int, int]:
+    """Return, for each of `optional` that complete cases can lack, the variable whose mask it shares."""
     counts, masks = summary.pair_counts, dict[int, int]()
     others = [regression.child, *regression.required]
-    for variable in sorted((regression.members | regression.tested) - regression.required):
+    for variable in sorted(optional):
         own_counts = multiply(summary.is_held[:, variable], counts[:, others, others])
         if (counts[:, others, variable].sum(axis=0) < parameters.MIN_COMPLETE_SHARE * own_counts).all():
             is_equal = (
