@@ -109,24 +109,45 @@ def test_fit_beyond_the_allowance_is_refused_without_a_charge(client):
 def test_failures_of_the_leader_and_of_sites_cause_no_second_charge(cluster, client):
     before, sites = get_spending(client), list(cluster.sites.values())
     request = FitRequest((EffectRequest("drug", "injury", GIVEN, by="diabetes"),), 0.2)
-    for site in sites[:2]:
-        site.pause()
-    [status] = endpoints.SUBMIT_FIT.call(client._connection, request, search_id="latest").fits
-    wait_until(lambda: client.list_fits()[0].state == "waiting", timeout=60)
-    assert client.list_fits()[0].detail == "waiting for site0 and site1"
-    sites[0].kill()
-    sites[0].start()
-    sites[1].resume()
-    killed_rounds = set()
+    first_group, second_group, killed_rounds = sites[:2], sites[2:], set()
 
-    def kill_leader(status):
-        if status.round_count in {2, 3} - killed_rounds and (leader := cluster.find_leader()):
-            killed_rounds.add(status.round_count)
-            leader.kill()
-            leader.start()
+    def wait_for_paused_sites(detail):
+        """The other sites' answers are stored by then, so pausing those does not hold the round."""
+        wait_until(lambda: client.list_fits()[0].detail == detail, timeout=90)
+        assert client.list_fits()[0].state == "waiting"
 
-    [finished] = client.run_fits(request, on_progress=kill_leader)
-    assert finished.fit_id == status.fit_id and killed_rounds
+    def kill_leader(round_count):
+        """The paused sites are over a fifth, so the fit cannot leave the round before the kill."""
+        wait_until(lambda: client.list_fits()[0].round_count == round_count, timeout=90)
+        leader = wait_until(cluster.find_leader, timeout=60)
+        leader.kill()
+        leader.start()
+        current = client.list_fits()[0]
+        assert current.state != "finished"
+        killed_rounds.add(current.round_count)
+
+    try:
+        for site in first_group:
+            site.pause()
+        [status] = endpoints.SUBMIT_FIT.call(client._connection, request, search_id="latest").fits
+        wait_for_paused_sites("waiting for site0 and site1")
+        for site in second_group:
+            site.pause()
+        sites[0].kill()
+        sites[0].start()
+        sites[1].resume()
+        kill_leader(2)
+        wait_for_paused_sites("waiting for site2, site3 and site4")
+        for site in first_group:
+            site.pause()
+        for site in second_group:
+            site.resume()
+        kill_leader(3)
+    finally:
+        for site in sites:
+            site.resume()
+    [finished] = client.run_fits(request)
+    assert finished.fit_id == status.fit_id and killed_rounds == {2, 3}
     without, with_diabetes = client.estimate_effects("drug", "injury", GIVEN, by="diabetes")
     assert_covers(without, math.exp(-0.2))
     assert_covers(with_diabetes, math.exp(0.7))

@@ -1,4 +1,8 @@
+import os
+import signal
 import time
+from contextlib import suppress
+from pathlib import Path
 
 from fedcausal.client import Client
 from fedcausal.simulation.local_cluster import create_local_cluster
@@ -14,13 +18,32 @@ def list_site_charges(cluster):
     return {name: list_charges(node.directory) for name, node in cluster.sites.items()}
 
 
-def wait_for_decided_tests(client, search_id):
-    """Return the roster version, once the running search has decided some thousand tests."""
+def list_descendant_ids(process_id):
+    child_ids = []
+    for path in Path(f"/proc/{process_id}/task").glob("*/children"):
+        with suppress(OSError):
+            child_ids += map(int, path.read_text().split())
+    return child_ids + [item for child_id in child_ids for item in list_descendant_ids(child_id)]
+
+
+def signal_workers(replica, signal_number):
+    for process_id in list_descendant_ids(replica.get_pid()):
+        with suppress(ProcessLookupError):
+            os.kill(process_id, signal_number)
+
+
+def wait_for_decided_tests(client, search_id, leader):
+    """Return the roster version, once the running search has decided some thousand tests.
+
+    The leader's workers run only between the polls, so the search cannot finish before the caller's fault.
+    """
     while True:
+        signal_workers(leader, signal.SIGSTOP)
         status = client.get_search(search_id)
         assert status.state in ("queued", "running")
         if status.roster_version and status.progress.test_count > 2000:
             return status.roster_version
+        signal_workers(leader, signal.SIGCONT)
         time.sleep(0.02)
 
 
@@ -34,7 +57,7 @@ def test_search_survives_the_loss_of_its_leader(tmp_path):
         search_id = client.submit_search().search_id
         wait_until(lambda: client.get_search(search_id).state == "running", OUTAGE_TIMEOUT)
         leader = wait_until(cluster.find_leader)
-        roster_version = wait_for_decided_tests(client, search_id)
+        roster_version = wait_for_decided_tests(client, search_id, leader)
         leader.kill()
         killed_at = time.time()
         tests_before = client.list_tests(roster_version, limit=10_000).tests
