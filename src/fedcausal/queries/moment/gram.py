@@ -27,7 +27,7 @@ from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.moment import runs
 from fedcausal.queries.moment.norm_bound import NORM_BIN_COUNT, NormBound, count_squared_norms
 from fedcausal.queries.moment.pair_counts import count_pairs
-from fedcausal.queries.moment.run_plan import pack_totals, plan_runs
+from fedcausal.queries.moment.run_plan import RunPlan, pack_totals, plan_runs
 from fedcausal.queries.passes import sum_over_blocks
 
 # Above any squared norm. It is added to that of a record with a feature that is too large for `runs`.
@@ -83,7 +83,7 @@ class FeatureReader:
         They are the Gram matrix of the scaled records, and the number of records that have each pair of
         the variables with features.
         """
-        plan = plan_runs(self._tables, self._encoder.encode_block(0))
+        plan = self._plan_runs()
         lookups = build_lookups(self._tables, range(len(self._tables)), 1)
         max_magnitude = max(int(np.abs(table).max(initial=FEATURE_UNIT)) for table in self._tables)
         max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
@@ -118,6 +118,12 @@ class FeatureReader:
         thread_bytes = self._encoder.working_bytes + 20 * self.feature_count * (self.feature_count + 512)
         sums = sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
         return sums[:-pair_count], sums[-pair_count:]
+
+    def _plan_runs(self) -> RunPlan | None:
+        """Any block of a population can be empty, and a failure would show that without noise."""
+        blocks = map(self._encoder.encode_block, range(self._table.block_count))
+        sample = next((codes for codes in blocks if codes.shape[1]), None)
+        return None if sample is None else plan_runs(self._tables, sample)
 
 
 @compile_kernel

@@ -42,7 +42,7 @@ class RunPlan(NamedTuple):
 
 
 def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -> RunPlan | None:
-    """Return None if the dense kernel is faster on records like `sample`.
+    """Return None if the dense kernel is faster on records like `sample`, which must not be empty.
 
     The kernel must omit each record that has a feature beyond MAX_MAGNITUDE.
     """
