@@ -172,3 +172,32 @@ def test_analyst_of_one_study_reads_nothing_of_another(cluster, create_site):
     api.GET_SITE_LEDGER.call(cluster.analyst, name=site_names[1])
     with pytest.raises(AuthorizationError, match="has charges of other studies"):
         api.GET_SITE_LEDGER.call(cluster.analyst, name=site_names[0])
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        (SetMembership("renal", "north", False), SetMembership("renal", "north", True)),
+        (SetToken("north", None), SetToken("north", "token"), sites.PinSiteKey("north", "token", KEY)),
+    ],
+    ids=["removed", "revoked"],
+)
+def test_readmitted_site_confirms_its_offer_in_each_study(machine, commands):
+    """Its steward may have withdrawn, or withheld the evidence, while the cluster refused the site."""
+    offer = OfferState("digest", "approved", ("a",))
+    apply_commands(machine, "renal", sites.RecordOffer("north", "token", KEY, offer))
+    site = machine.state.select_study("renal").sites["north"]
+    apply_commands(machine, "default", SetMembership("renal", "north", True))
+    assert not site.is_offer_unconfirmed
+    apply_commands(machine, "default", *commands)
+    assert site.is_offer_unconfirmed
+    apply_commands(machine, "renal", sites.RecordOffer("north", "token", KEY, offer))
+    assert not site.is_offer_unconfirmed
+
+
+def test_first_site_that_is_added_again_is_not_the_baseline_of_a_waiting_search(machine):
+    apply_commands(machine, "renal", searches.SubmitSearch("first", SearchSettings(), "analyst"))
+    search = machine.state.select_study("renal").searches["first"]
+    assert search.baseline == {"north": None}
+    apply_commands(machine, "default", SetMembership("renal", "north", False))
+    assert search.baseline == {}

@@ -67,6 +67,7 @@ class SiteState(msgspec.Struct):
     is_online: bool = False
     presence_changed_at: float | None = None
     # Both are set by a restore: the steward may have withdrawn, and the site may have spent more.
+    # A readmission sets the first.
     is_offer_unconfirmed: bool = False
     is_ledger_unconfirmed: bool = False
     # Charges that precede their cohort's first offer, by cohort id, in the order of the first charge.
@@ -93,6 +94,11 @@ class SiteState(msgspec.Struct):
     @property
     def ledger_entry_count(self) -> int:
         return self.ledger_segments[-1].last_sequence_number if self.ledger_segments else 0
+
+    def distrust_offer(self) -> None:
+        """For a site that is readmitted: its steward's decisions were refused while it was out."""
+        if self.offer and not self.is_withdrawn:
+            self.is_offer_unconfirmed, self.is_consent_confirmed_by_admin = True, False
 
     def count_stored_bytes(self) -> int:
         ledger_bytes = sum(segment.byte_count for segment in self.ledger_segments)

@@ -71,15 +71,20 @@ class SetToken(Command, frozen=True):
             identity.set_lifetime(identity.lifetime if self.lifetime is None else self.lifetime, state.clock)
         if state.format_version >= 9:
             identity.previous_token_hash = identity.token_hash or identity.previous_token_hash
+        if state.format_version >= 11 and identity.token_hash is None:
+            # An offer of any study pins the site's key again, which must not confirm the others' offers.
+            for study_name in state.list_study_names():
+                if site := state.select_study(study_name).sites.get(self.name):
+                    site.distrust_offer()
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
             state.sites[self.name].public_key = None
             if state.format_version >= 7:
                 for study_name in state.list_study_names():
-                    _clear_vacant_baselines(state.select_study(study_name))
+                    clear_vacant_baselines(state.select_study(study_name))
 
 
-def _clear_vacant_baselines(state: State) -> None:
+def clear_vacant_baselines(state: State) -> None:
     """Once none of a search's submitted sites counts, the first one to be readmitted must not be a quorum.
 
     The quorum of a search without a baseline is measured against the official graph's roster.

@@ -1,6 +1,7 @@
 """Commands that create a study and change its members. They apply to the state of the default study."""
 
 from fedcausal.api.sign_in import USER_PREFIX
+from fedcausal.coordinator.state.commands.administration import clear_vacant_baselines
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State, StudyState
 from fedcausal.coordinator.state.site_records import SiteState
@@ -47,7 +48,12 @@ class SetMembership(Command, frozen=True):
             )
         if name in state.sites and self.study_name == DEFAULT_STUDY and not self.is_member:
             raise InputError(f"site {name!r} keeps its budget in the default study; revoke it instead")
+        was_removed = name in view.sites and view.is_revoked(name)
         names = set(state.get_memberships(name)) - {self.study_name}
         state.memberships[name] = tuple(sorted(names | {self.study_name} if self.is_member else names))
         if name in state.sites and self.is_member:
             view.sites.setdefault(name, SiteState())
+        if name in view.sites and state.format_version >= 11:
+            if was_removed and self.is_member:
+                view.sites[name].distrust_offer()
+            clear_vacant_baselines(view)
