@@ -45,6 +45,9 @@ class RecordingStateMachine:
     def get_cold_segments(self):
         return self.get_live_segments().archive
 
+    def has_lost_writes(self):
+        return b"lost writes" in self.payloads[-1:]
+
     def get_history_mark(self):
         return b""
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 from dataclasses import replace
 
 import pytest
@@ -94,6 +95,87 @@ async def test_outage_stops_only_reads_of_objects(tmp_path, object_server, monke
         await cluster.wait_until_healthy()
         for digest, content in segments.items():
             assert await empty.read_segment(digest) == content
+
+
+async def wait_for_collection(cluster):
+    """Return once every replica has deleted a segment that was dropped after the call."""
+    digest = await cluster.append_segment(b"marker", "archive")
+    await offload_segments(cluster, [digest])
+    await cluster.append(f"drop {digest}".encode())
+    indices = [replica._driver.cold_segments for replica in cluster.replicas.values()]
+    await wait_until(lambda: all(digest not in cold.digests and not cold._garbage for cold in indices))
+
+
+@run_async
+async def test_old_disks_delete_no_object_of_the_newer_disks(tmp_path, object_server):
+    async def copy_disks(name):
+        await cluster.stop_replicas("abc")
+        for replica_id in "abc":
+            shutil.copytree(tmp_path / replica_id, tmp_path / f"{name}-{replica_id}")
+
+    async def start_from_disks(name):
+        await cluster.stop_replicas(list(cluster.replicas))
+        for replica_id in "abc":
+            cluster.replace_disk(replica_id, tmp_path / f"{name}-{replica_id}")
+        await cluster.start_replicas("abc")
+        await cluster.wait_until_healthy()
+
+    async with run_cluster(tmp_path, object_server) as cluster:
+        await cluster.wait_until_healthy()
+        await copy_disks("old")
+        await start_from_disks("old")
+        await offload_segments(cluster, segments := await archive_segments(cluster))
+        await copy_disks("new")
+        await start_from_disks("old")
+        await wait_for_collection(cluster)
+        await start_from_disks("new")
+        for digest, content in segments.items():
+            assert await cluster.replicas["a"].read_segment(digest) == content
+
+
+@run_async
+async def test_nothing_is_collected_while_writes_are_known_to_be_lost(tmp_path, object_server):
+    async with run_cluster(tmp_path, object_server) as cluster:
+        await offload_segments(cluster, segments := await archive_segments(cluster))
+        await cluster.append(b"lost writes")
+        for replica_id, replica in cluster.replicas.items():
+            await cluster.read_payloads(replica_id)
+            replica._driver.state_machine.segments.clear()
+            for _ in range(3):
+                await replica._maintenance._collect_garbage()
+            assert replica._driver.cold_segments.digests == segments.keys()
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@run_async
+async def test_objects_that_the_store_denies_for_a_while_return(
+    tmp_path, object_server, monkeypatch, is_read
+):
+    """No periodic listing or scrub comes to help."""
+
+    async def list_nothing(store):
+        return set()
+
+    async def read_nothing(store, name):
+        return None
+
+    monkeypatch.setitem(globals(), "SCHEDULE", test_maintenance.SCHEDULE)
+    async with run_cluster(tmp_path, object_server) as cluster:
+        await offload_segments(cluster, segments := await archive_segments(cluster))
+        replicas = list(cluster.replicas.values())
+        with monkeypatch.context() as patch:
+            patch.setattr(object_store.ObjectStore, "list_names", list_nothing)
+            patch.setattr(object_store.ObjectStore, "read_object", read_nothing)
+            if is_read:
+                with pytest.raises(SegmentUnavailableError):
+                    await replicas[0].read_segment(min(segments))
+            else:
+                for replica in replicas:
+                    replica._driver.cold_segments.record_error(OSError("status 500"))
+            await wait_until(lambda: all(item.get_status().missing_segment_count for item in replicas))
+        await wait_until(lambda: not any(item.get_status().missing_segment_count for item in replicas))
+        for digest, content in segments.items():
+            assert await replicas[0].read_segment(digest) == content
 
 
 @run_async

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import os
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Set
 from pathlib import Path
 
 from fedcausal.protocol.encoding import compute_digest
@@ -17,20 +17,30 @@ _logger = logging.getLogger(__name__)
 
 
 class ColdSegments:
-    """`digests` indexes the objects. Empty files repeat it on disk, so a boot does not need the store.
+    """`digests` indexes the objects. Without `objects` it stays empty.
 
-    Without `objects` it stays empty. Only `Offloader` calls the methods that change the store, in turn.
+    An object is *owned* once this disk has written it, or has seen the state refer to it. Only an owned one
+    is ever deleted, because a disk that is old does not know what the newer disk stored. An empty file marks
+    each, so a boot does not need the store.
+
+    Only `Offloader` calls the methods that change the store, in turn.
     """
 
     def __init__(self, data_directory: Path, objects: ObjectStore | None) -> None:
         self.objects = objects
         self.digests: set[str] = set()
+        self.owned_digests: set[str] = set()
         self.damaged_digests: set[str] = set()
-        """Objects with other content. They are not deleted, since the fault may be the network's."""
+        """Objects that were absent or had other content. The fault may pass, so they are checked again."""
         self.error: str | None = None
         """Set from a failed request to the next successful listing. Reads fail at once meanwhile."""
         self._directory = data_directory / f"objects-{objects.location_id if objects else ''}"
         self._garbage: set[str] = set()
+        # The part of `damaged_digests` that a read has rejected, so that only a read can accept it again.
+        self._rejected_digests: set[str] = set()
+        self._unmarked_digests: set[str] = set()
+        # What the state has referred to before the first listing, and None afterwards.
+        self._early_references: set[str] | None = set()
         self._read_semaphore = asyncio.Semaphore(_CONCURRENT_READ_COUNT)
 
     def load_index(self) -> None:
@@ -39,6 +49,7 @@ class ColdSegments:
             self._directory.mkdir(exist_ok=True)
             sync_directory(self._directory.parent)
             self.digests.update(filter(is_digest, os.listdir(self._directory)))
+            self.owned_digests.update(self.digests)
 
     def record_error(self, error: OSError) -> None:
         if self.error is None:
@@ -47,17 +58,28 @@ class ColdSegments:
 
     async def read(self, digest: str) -> bytes | None:
         """Return None if this replica has no intact object. Raises `ObjectStoreError`."""
-        if digest not in self.digests:
+        if digest not in self.digests and digest not in self.damaged_digests:
             return None
         async with self._read_semaphore:
             if self.error is not None:
                 raise ObjectStoreError(self.error)
-            content = await self._download_segment(digest)
-        if content is None and digest in self.digests:
+            return await self._check_object(digest)
+
+    async def _check_object(self, digest: str) -> bytes | None:
+        content = await self._download_segment(digest)
+        if content is not None and digest in self.damaged_digests:
+            self._accept_object(digest)
+        elif content is None and digest in self.digests:
             _logger.error("object %s is absent or corrupt; it will be fetched from a peer", digest)
             self.digests.discard(digest)
             self.damaged_digests.add(digest)
+            self._rejected_digests.add(digest)
         return content
+
+    def _accept_object(self, digest: str) -> None:
+        self.digests.add(digest)
+        self.damaged_digests.discard(digest)
+        self._rejected_digests.discard(digest)
 
     async def _download_segment(self, digest: str) -> bytes | None:
         assert self.objects is not None
@@ -77,15 +99,28 @@ class ColdSegments:
             if await self._download_segment(digest) is None:
                 raise ObjectStoreError(f"the store does not return object {digest} as it was written")
         await asyncio.to_thread(self._update_markers, [digest], ())
-        self.digests.add(digest)
-        self.damaged_digests.discard(digest)
+        self._accept_object(digest)
+        self.owned_digests.add(digest)
         self._garbage.discard(digest)
 
+    def adopt_objects(self, live_digests: Set[str]) -> None:
+        """Own the objects of a lost disk that the state refers to. `write_markers` makes that durable."""
+        if self.objects and self._early_references is not None:
+            self._early_references |= live_digests
+        adopted = (self.digests - self.owned_digests) & live_digests
+        self.owned_digests |= adopted
+        self._unmarked_digests |= adopted
+
+    async def write_markers(self) -> None:
+        if digests := self._unmarked_digests & self.owned_digests:
+            await asyncio.to_thread(self._update_markers, digests, ())
+        self._unmarked_digests = (self._unmarked_digests - digests) & self.owned_digests
+
     def discard(self, digests: Collection[str]) -> None:
-        """Remove the segments from the index at once. `delete_garbage` deletes their objects."""
-        self._garbage |= self.digests.intersection(digests) | self.damaged_digests.intersection(digests)
-        self.digests -= self._garbage
-        self.damaged_digests -= self._garbage
+        """Remove the owned segments from the index at once. `delete_garbage` deletes their objects."""
+        self._garbage |= self.owned_digests.intersection(digests)
+        for index in (self.digests, self.owned_digests, self.damaged_digests, self._rejected_digests):
+            index -= self._garbage
 
     async def delete_garbage(self) -> None:
         assert self.objects is not None
@@ -96,22 +131,19 @@ class ColdSegments:
             self._garbage.discard(digest)
 
     async def synchronize_index(self) -> None:
-        """Drop the objects that something else has deleted, and adopt those of a lost disk."""
+        """Index the listed objects. An owned one that is not listed counts as damaged until it is."""
         assert self.objects is not None
-        listed = set(filter(is_digest, await self.objects.list_names()))
-        self.damaged_digests &= listed
-        for digest in list(self.damaged_digests):
-            if await self._download_segment(digest) is not None:
-                self.damaged_digests.discard(digest)
-        self.digests, self.error = listed - self.damaged_digests - self._garbage, None
-        await asyncio.to_thread(self._replace_markers, self.digests.copy())
-
-    def _replace_markers(self, digests: set[str]) -> None:
-        self._directory.mkdir(exist_ok=True)
-        present = set(os.listdir(self._directory))
-        self._update_markers(digests - present, present - digests)
+        listed = set(filter(is_digest, await self.objects.list_names())) - self._garbage
+        for digest in self._rejected_digests & listed:
+            await self._check_object(digest)
+        self._rejected_digests &= listed | self.owned_digests
+        self.digests, self.error = listed - self._garbage - self._rejected_digests, None
+        self.damaged_digests = (self.owned_digests - self.digests) | self._rejected_digests
+        references, self._early_references = self._early_references, None
+        self.adopt_objects(references or set())
 
     def _update_markers(self, added: Iterable[str], removed: Iterable[str]) -> None:
+        self._directory.mkdir(exist_ok=True)
         for digest in added:
             (self._directory / digest).touch()
         for digest in removed:

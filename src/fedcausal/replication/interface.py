@@ -69,6 +69,9 @@ class StateMachine(Protocol):
     def get_cold_segments(self) -> frozenset[str]:
         """Return the part of the archive that may be unreadable while an object store is down."""
 
+    def has_lost_writes(self) -> bool:
+        """Return whether the state is known to lack confirmed entries. No segment is collected meanwhile."""
+
     def get_history_mark(self) -> bytes:
         """Return a few bytes that identify the sequence of applied entries."""
 

@@ -110,8 +110,7 @@ class Maintenance:
     def _list_garbage(self) -> set[str]:
         driver = self._driver
         referenced = driver.core.list_referenced_segments() | self._list_live_segments()
-        cold = driver.cold_segments
-        stored = driver.store.digests | driver.store.damaged_digests | cold.digests | cold.damaged_digests
+        stored = driver.store.digests | driver.store.damaged_digests | driver.cold_segments.owned_digests
         return stored - referenced - self._pin_counts.keys()
 
     async def _collect_garbage(self) -> None:
@@ -124,6 +123,9 @@ class Maintenance:
             return
         if not driver.core.is_voter or not driver.core.log.is_snapshot_durable():
             return
+        if driver.state_machine.has_lost_writes():
+            self._garbage.clear()
+            return
         candidates &= self._list_garbage()
         deletions = driver.store.delete(candidates & self._garbage)
         driver.cold_segments.discard(candidates & self._garbage)
@@ -134,8 +136,9 @@ class Maintenance:
 
     def update_missing_segments(self) -> frozenset[str]:
         """Return the live segments that this replica lacks, and put their count in its status."""
-        store = self._driver.store
-        missing = (self._list_live_segments() - store.digests).difference(store.pending_writes)
+        store, live = self._driver.store, self._list_live_segments()
+        self._driver.cold_segments.adopt_objects(live)
+        missing = (live - store.digests).difference(store.pending_writes)
         if objects := self._driver.cold_segments.digests:
             missing -= objects & self._driver.state_machine.get_cold_segments()
         self._driver.missing_segment_count = len(missing)

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 _CONCURRENT_UPLOAD_COUNT = 4
 # Bounds the time between two checks of which segments are cold.
 _MAX_BATCH_SIZE = 1024
+_MAX_RELISTING_SECONDS = 30.0
 _SECONDS_PER_DAY = 86_400.0
 
 
@@ -30,16 +31,19 @@ class Offloader:
         self._store, self._cold = driver.store, driver.cold_segments
 
     async def run_offloading(self) -> None:
-        listing_time = -math.inf
+        listing_time, listing_duration = -math.inf, 0.0
         while self._cold.objects:
-            delay = self._schedule.check_seconds
+            delay, listing_interval = self._schedule.check_seconds, self._schedule.object_listing_seconds
+            if self._cold.damaged_digests:
+                # A store that starts or stops can deny objects that it has.
+                listing_interval = min(listing_interval, _MAX_RELISTING_SECONDS, 100 * listing_duration)
             try:
-                if (
-                    self._cold.error
-                    or time.monotonic() - listing_time > self._schedule.object_listing_seconds
-                ):
+                if self._cold.error or time.monotonic() - listing_time > listing_interval:
+                    start_time = time.monotonic()
                     await self._cold.synchronize_index()
                     listing_time = time.monotonic()
+                    listing_duration = listing_time - start_time
+                await self._cold.write_markers()
                 await self._cold.delete_garbage()
                 start_time = time.monotonic()
                 digests = await self._list_idle_segments(self._cold.objects.settings.local_days)

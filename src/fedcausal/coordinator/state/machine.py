@@ -197,6 +197,9 @@ class CoordinatorStateMachine:
             self._cold_segments = self.get_live_segments().archive & collect_cold_segments(self.state)
         return self._cold_segments
 
+    def has_lost_writes(self) -> bool:
+        return self.state.log.rollback is not None
+
     def get_history_mark(self) -> bytes:
         return build_history_mark(self.state.log)
 
