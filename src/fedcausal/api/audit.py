@@ -87,6 +87,9 @@ class BlockPage(msgspec.Struct, frozen=True):
     # By category: the replica has deleted the blocks up to this time, to stay within its quota.
     deleted_until: dict[AuditCategory, float]
 
+    def list_damaged_blocks(self) -> list[StoredBlock]:
+        return [block for block in self.blocks if block.verify_block() is None]
+
 
 LIST_AUDIT_BLOCKS: Endpoint[BlockRequest, BlockPage] = Endpoint(
     "GET",

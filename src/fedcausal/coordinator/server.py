@@ -178,6 +178,7 @@ async def run_node(
                 repeat_duty(node.rotate_bundle_key),
                 repeat_duty(node.audit_trail.flush_periodically),
                 repeat_duty(copy_peer_trails, node),
+                repeat_duty(node.audit_trail.scrub_blocks),
             )
         ]
         if web_listener:

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fedcausal.api.audit import AuditCategory, BlockPage, BlockRequest, StoredBlock
+from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.files import create_directory
 
@@ -85,6 +86,20 @@ class AuditDatabase:
     def get_cursor(self, source: str) -> str:
         with self._open_transaction() as connection:
             return dict(connection.execute("SELECT * FROM cursors")).get(source, "")
+
+    def delete_cursor(self, source: str) -> None:
+        """The source then sends all its blocks again, which repairs the damaged rows."""
+        with self._open_transaction() as connection:
+            connection.execute("DELETE FROM cursors WHERE source = ?", (source,))
+
+    def has_intact_copy(self, damaged: StoredBlock) -> bool:
+        """Either the digest or the content of `damaged` identifies the block."""
+        with self._open_transaction() as connection:
+            rows = connection.execute(
+                "SELECT digest, CAST(content AS BLOB) FROM blocks WHERE digest IN (?, ?)",
+                (damaged.digest, compute_digest(damaged.content)),
+            )
+            return any(StoredBlock(*row).verify_block() for row in rows.fetchall())
 
     def find_recorded_writes(self, request_ids: Iterable[str]) -> set[str]:
         with self._open_transaction() as connection:

@@ -34,6 +34,7 @@ FLUSH_INTERVAL = 0.5
 # Seconds between the entries that count refusals: within their quota, and over it.
 _COUNT_INTERVAL, _OVER_QUOTA_COUNT_INTERVAL = 60.0, 3600.0
 _QUOTA_CHECK_INTERVAL = 10.0
+_SCRUB_PAGE_INTERVAL, _SCRUB_INTERVAL = 0.25, 86400.0
 # Of the volume's size. Changes have no quota.
 _VOLUME_SHARES: dict[AuditCategory, float] = {"access": 0.1, "refusal": 0.02}
 # What waits for a failing disk. Beyond it the oldest blocks are dropped, which leaves a gap in their chains.
@@ -85,6 +86,9 @@ class AuditTrail:
         # Only the executor's thread uses these.
         self._chains: dict[AuditCategory, ChainWriter] = {}
         self._unsaved_blocks: deque[StoredBlock] = deque()
+        self._damaged_blocks: set[StoredBlock] = set()
+        # The peers whose trails have been copied from the start since the last damaged block was found.
+        self._rewound_ids: set[str] = set()
 
     def record_entry(self, entry: AuditEntry) -> None:
         if entry.status < 400:
@@ -99,6 +103,14 @@ class AuditTrail:
             await self.flush_entries(includes_counts=time.monotonic() - self._counted_at >= interval)
             if time.monotonic() - self._quotas_checked_at >= _QUOTA_CHECK_INTERVAL:
                 await self.enforce_quotas()
+
+    async def scrub_blocks(self) -> None:
+        """Read every block once, so that damage is repaired while the peers' copies are intact."""
+        page = await self.read_page(BlockRequest())
+        while page.has_more:
+            await asyncio.sleep(_SCRUB_PAGE_INTERVAL)
+            page = await self.read_page(BlockRequest(page.cursor))
+        await asyncio.sleep(_SCRUB_INTERVAL)
 
     async def flush_entries(self, includes_counts: bool = True) -> None:
         """If the disk fails, set `error` and keep the blocks for the next call."""
@@ -127,10 +139,10 @@ class AuditTrail:
         self._limiter.is_over_quota = self.stored_bytes["refusal"] > self.quotas["refusal"]
 
     async def read_page(self, request: BlockRequest) -> BlockPage:
-        return await self._run_in_thread(self._database.read_page, request)
+        return await self._run_in_thread(self._read_page, request)
 
     async def get_cursor(self, replica_id: str) -> str:
-        return await self._run_in_thread(self._database.get_cursor, replica_id)
+        return await self._run_in_thread(self._get_cursor, replica_id)
 
     async def add_page(self, replica_id: str, page: BlockPage) -> None:
         await self._run_in_thread(self._database.add_page, replica_id, page)
@@ -142,6 +154,22 @@ class AuditTrail:
 
     def _run_in_thread(self, function: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function, *arguments)
+
+    def _read_page(self, request: BlockRequest) -> BlockPage:
+        page = self._database.read_page(request)
+        for block in set(page.list_damaged_blocks()) - self._damaged_blocks:
+            logger.warning(
+                "an audit block is damaged; it will be copied from a peer", extra={"digest": block.digest}
+            )
+            self._damaged_blocks.add(block)
+            self._rewound_ids.clear()
+        return page
+
+    def _get_cursor(self, replica_id: str) -> str:
+        if self._damaged_blocks and replica_id not in self._rewound_ids:
+            self._database.delete_cursor(replica_id)
+            self._rewound_ids.add(replica_id)
+        return self._database.get_cursor(replica_id)
 
     def _save_entries(self, entries: dict[AuditCategory, list[AuditEntry]], writes: list[AuditEntry]) -> None:
         """A restart replays applied writes. One that is recorded twice is harmless: readers join by id."""

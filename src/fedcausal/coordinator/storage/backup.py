@@ -3,15 +3,14 @@
 import shutil
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.api.audit import LIST_AUDIT_BLOCKS, BlockRequest
-from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME, AuditDatabase
+from fedcausal.coordinator.audit.backup import copy_audit_trail
+from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.cluster_report import fetch_health_reports
 from fedcausal.coordinator.setup import (
     Authority,
@@ -24,8 +23,8 @@ from fedcausal.coordinator.state.machine import decode_state, encode_state
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.restoration import install_admin, mark_restored, suspend_tokens
 from fedcausal.protocol.encoding import check_format_version, compute_digest
-from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.files import create_directory, sync_directory, write_atomically
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.files import create_directory, write_atomically
 from fedcausal.transport.connection import Connection, Credential
 from fedcausal.transport.credentials import decrypt_as_authority, encrypt_for_authority
 from fedcausal.transport.tokens import create_token, hash_token
@@ -87,20 +86,8 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
     generation = api.GET_CLUSTER.call(connection).generation
     manifest = _Manifest(BACKUP_FORMAT_VERSION, cluster_id, state, compute_digest(state), generation)
     write_atomically(directory / _MANIFEST_NAME, msgspec.msgpack.encode(manifest), mode=0o600)
-    _copy_audit_trail(connection, directory / AUDIT_DIRECTORY_NAME)
+    copy_audit_trail(connection, directory / AUDIT_DIRECTORY_NAME)
     return len(digests), len(absent)
-
-
-def _copy_audit_trail(connection: Connection, directory: Path) -> None:
-    """Add one replica's new blocks. A replica of an earlier release responds with 404."""
-    with closing(AuditDatabase(directory)) as database, suppress(NotFoundError):
-        has_more = True
-        while has_more:
-            request = BlockRequest(database.get_cursor(connection.url))
-            page = LIST_AUDIT_BLOCKS.call(connection, request, _DOWNLOAD_TIMEOUT)
-            database.add_page(connection.url, page)
-            has_more = page.has_more
-    sync_directory(directory)
 
 
 def restore_backup(

@@ -1,0 +1,66 @@
+"""The audit trail of a backup. It gets an intact copy of every block that a replica has, or fails."""
+
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+
+from fedcausal.api import endpoints as api
+from fedcausal.api.audit import LIST_AUDIT_BLOCKS, BlockPage, BlockRequest, StoredBlock
+from fedcausal.coordinator.audit.database import AuditDatabase
+from fedcausal.coordinator.cluster_report import connect_to_replica
+from fedcausal.protocol.errors import NotFoundError, UnavailableError
+from fedcausal.protocol.files import sync_directory
+from fedcausal.transport.connection import Connection
+
+_PAGE_TIMEOUT = 120.0
+
+
+def copy_audit_trail(connection: Connection, directory: Path) -> None:
+    """Add one replica's new blocks. Take those that are damaged there, or in `directory`, from the others."""
+    with closing(AuditDatabase(directory)) as database:
+        pages = _iterate_pages(database.read_page)
+        damaged = [block for page in pages for block in page.list_damaged_blocks()]
+        # A replica of an earlier release responds with 404.
+        with suppress(NotFoundError):
+            _add_new_blocks(connection, database, damaged)
+        damaged = [block for block in damaged if not database.has_intact_copy(block)]
+        for member in api.GET_CLUSTER.call(connection).members if damaged else ():
+            if damaged and member.url:
+                _add_all_blocks(connection, member.url, database)
+                damaged = [block for block in damaged if not database.has_intact_copy(block)]
+    sync_directory(directory)
+    if damaged:
+        raise UnavailableError(
+            f"the backup lacks {len(damaged)} audit blocks, such as {damaged[0].digest}: they are damaged, "
+            "and no reachable replica has an intact copy. Everything else is backed up"
+        )
+
+
+def _add_new_blocks(connection: Connection, database: AuditDatabase, damaged: list[StoredBlock]) -> None:
+    """Extend `damaged`. No stored cursor passes a block that the backup lacks, so the next one meets it."""
+    is_complete = True
+    for page in _iterate_pages(partial(_fetch_page, connection), database.get_cursor(connection.url)):
+        lacking = [block for block in page.list_damaged_blocks() if not database.has_intact_copy(block)]
+        damaged += lacking
+        if is_complete := is_complete and not lacking:
+            database.add_page(connection.url, page)
+        else:
+            database.add_blocks(page.blocks, ())
+
+
+def _add_all_blocks(connection: Connection, url: str, database: AuditDatabase) -> None:
+    replica = connect_to_replica(connection.credential, url, connection.witness)
+    with closing(replica), suppress(NotFoundError, UnavailableError):
+        for page in _iterate_pages(partial(_fetch_page, replica)):
+            database.add_blocks(page.blocks, ())
+
+
+def _fetch_page(connection: Connection, request: BlockRequest) -> BlockPage:
+    return LIST_AUDIT_BLOCKS.call(connection, request, _PAGE_TIMEOUT)
+
+
+def _iterate_pages(read_page: Callable[[BlockRequest], BlockPage], cursor: str = "") -> Iterator[BlockPage]:
+    yield (page := read_page(BlockRequest(cursor)))
+    while page.has_more:
+        yield (page := read_page(BlockRequest(page.cursor)))
