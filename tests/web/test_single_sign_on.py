@@ -97,16 +97,16 @@ def set_provider(institution, *options):
 
 
 @contextmanager
-def sign_in(institution, username, replica_id="replica-1"):
+def sign_in(institution, username, replica_id="replica-1", query=""):
     urls = [*institution.urls.values(), institution.provider.url]
-    with open_page(institution.browser, f"{institution.urls[replica_id]}/#page=sites", urls) as page:
+    with open_page(institution.browser, f"{institution.urls[replica_id]}/{query}#page=sites", urls) as page:
         page.set_default_timeout(TIMEOUT_MS)
         page.get_by_role("button", name=f"Continue with {HOST}").click()
         page.locator("#username").fill(username)
         page.locator("#password").fill(PASSWORD)
         page.locator("#loginbut").click()
         page.get_by_role("button", name="Continue").click()
-        page.wait_for_url(f"{institution.urls[replica_id]}/#page=sites")
+        page.wait_for_url(f"{institution.urls[replica_id]}/{query}#page=sites")
         yield page
 
 
@@ -151,6 +151,11 @@ def test_user_without_a_mapped_group_is_refused(institution):
     options = "--json", "--identity=oidc/carol@example.org"
     (record,) = run_operator_command(institution, "audit", *options).decode_json()["records"]
     assert (record["path"], record["status"]) == ("/v1/sessions", 403)
+
+
+def test_sign_in_returns_to_the_study_of_the_address(institution):
+    with sign_in(institution, "bob", query="?study=renal") as page:
+        expect(page.get_by_text("You are not a member of study renal")).to_be_visible(timeout=TIMEOUT_MS)
 
 
 def test_redirect_that_the_tab_did_not_request_is_refused(institution):

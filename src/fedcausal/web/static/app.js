@@ -8,6 +8,7 @@ import { SearchesPage } from "./cluster/searches_page.js";
 import { signIn } from "./cluster/sign_in.js";
 import { SitesPage } from "./cluster/sites_page.js";
 import { StatusBar } from "./cluster/status_bar.js";
+import { study } from "./cluster/study.js";
 import { VariablesPage } from "./cluster/variables_page.js";
 import { createButton, createCard, createParagraph, updateChildren } from "./common/dom.js";
 import { formatRoute, readRoute } from "./common/route.js";
@@ -60,6 +61,8 @@ class App {
 
   closeSession() {
     setToken(null);
+    study.setPermittedNames(null);
+    document.title = "fedcausal";
     this.cancelGraphRequest();
     this.shell.destroy();
     this.session.abort();
@@ -80,6 +83,8 @@ class App {
     ]);
     if (this.session.signal.aborted) return;
     if (this.searchList.error?.status === 401) return this.closeSession();
+    await this.refreshStudies();
+    if (this.session.signal.aborted) return;
     if (cluster) replicas.setMembers(cluster.members);
     const isHealthy = replicas.current.hasQuorum && !this.searchList.error;
     if (isHealthy && this.actionError?.isOutage) this.actionError = null;
@@ -89,6 +94,15 @@ class App {
     this.changesPage.update();
     this.statusBar.render();
     return this.sitesPage.update(cluster);
+  }
+
+  /** The user's studies are read once, and again when the cluster starts or stops refusing this one. */
+  async refreshStudies() {
+    const { error } = this.searchList;
+    const isOutdated = study.isRefused() ? !error : error?.status === 403;
+    if ((study.permittedNames && !isOutdated) || !replicas.current.hasQuorum) return;
+    const studies = await getJson("v1/studies", {}, POLL_TIMEOUT_MS).catch(() => null);
+    if (studies && !this.session.signal.aborted) study.setPermittedNames(studies.map(({ name }) => name));
   }
 
   followRoute() {

@@ -1,5 +1,6 @@
 // Requests to the cluster. The token stays in this tab and is sent as a header.
 import { replicas } from "./replicas.js";
+import { study } from "./study.js";
 
 const TOKEN_KEY = "fedcausal-token";
 const REQUEST_TIMEOUT_MS = 600_000;
@@ -19,12 +20,6 @@ export function getGraphPath(searchId, resource) {
   return `v1/graphs/${encodeURIComponent(searchId)}/${resource}`;
 }
 
-// `?study=NAME` selects the tab's study. It is stored, because a sign-in returns without the query string.
-const STUDY_KEY = "fedcausal-study";
-const requestedStudy = new URLSearchParams(location.search).get("study");
-if (requestedStudy !== null) sessionStorage.setItem(STUDY_KEY, encodeURIComponent(requestedStudy));
-const study = sessionStorage.getItem(STUDY_KEY);
-
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }
@@ -39,7 +34,7 @@ async function fetchBlob(method, path, { token, parameters = {}, body, timeoutMs
   const url = new URL(path, replicas.current.origin);
   url.search = new URLSearchParams(parameters);
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
-  if (study) headers["Fedcausal-Study"] = study;
+  if (study.getName()) headers["Fedcausal-Study"] = encodeURIComponent(study.getName());
   const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), replicas.controller.signal]);
   let response, blob;
   try {

@@ -14,6 +14,7 @@ import { KnowledgeEditor } from "./knowledge_editor.js";
 import { DICTIONARY_LIST_ID, NameList } from "./name_list.js";
 import { NumberField } from "./number_field.js";
 import { getSearchLabel } from "./search_list.js";
+import { study } from "./study.js";
 
 const KINDS = [
   ["exploratory", "Exploratory"],
@@ -60,7 +61,11 @@ export class SearchForm {
     this.settingFields = createNumberFields(SETTING_LABELS, requestSchema);
     this.variables = new NameList("Add variables");
     this.changesOfficial = createElement("input", { type: "checkbox" });
-    const changeText = " Change the official settings to these. The change is recorded under your name.";
+    const changeText = [
+      " Change the official settings",
+      study.getName() && [" of study ", createName(study.getName())],
+      " to these. The change is recorded under your name.",
+    ];
     this.changeField = createElement(
       "p",
       { hidden: true },

@@ -9,7 +9,9 @@ export function isActive(search) {
 }
 
 export function getSearchLabel(search) {
-  return search.name || search.search_id;
+  const label = search.name || search.search_id;
+  const population = search.settings?.population;
+  return population ? `${label} (population ${population})` : label;
 }
 
 /** Only the current official graph's search is "official". */

@@ -22,7 +22,7 @@ export async function startSingleSignOn(provider) {
     state: createSecret(),
     verifier: createSecret(),
     token: createSecret(),
-    route: location.hash,
+    route: location.search + location.hash,
   };
   sessionStorage.setItem(ATTEMPT_KEY, JSON.stringify(attempt));
   const tokenDigest = await computeDigest(attempt.token);

@@ -11,6 +11,7 @@ import {
 import { formatCount, formatTime } from "../common/format.js";
 import { createRosterCard } from "../common/roster.js";
 import { getJson, POLL_TIMEOUT_MS } from "./api.js";
+import { study } from "./study.js";
 
 function createBudgetMeter({ spent_rho: spent, lifetime_rho: limit }) {
   if (limit === null) return "";
@@ -42,7 +43,7 @@ function createClusterCard(cluster) {
     member.replica_id,
     member.is_reachable ? createBadge("online") : createBadge("offline"),
     member.replica_id === cluster.leader_id ? "leader" : "",
-    createElement("a", { href: `${member.url}/${location.hash}`, "data-key": member.replica_id }, member.url),
+    createElement("a", { href: study.formatUrl(member.url), "data-key": member.replica_id }, member.url),
   ]);
   return createCard(
     "Coordinator replicas",

@@ -13,6 +13,7 @@ import { createExportMenu, saveExport } from "./export_menu.js";
 import { replicas } from "./replicas.js";
 import { getRole, getSearchLabel, isActive } from "./search_list.js";
 import { describeProgress } from "./searches_page.js";
+import { formatStudyQuery, study } from "./study.js";
 
 /** A replica can take minutes to prepare a file. */
 function createDownloadButton(label, download) {
@@ -29,7 +30,7 @@ function createBanner(tone, ...children) {
 }
 
 function createReplicaLink(origin) {
-  return createElement("a", { href: `${origin}/${location.hash}`, "data-key": origin }, origin);
+  return createElement("a", { href: study.formatUrl(origin), "data-key": origin }, origin);
 }
 
 function createReplicaBanner() {
@@ -48,9 +49,20 @@ function createReplicaBanner() {
   return sentences.some(Boolean) && createBanner("paused", sentences);
 }
 
+function createStudyBanner() {
+  if (!study.isRefused()) return null;
+  const createLink = (name) => [" ", createElement("a", { href: formatStudyQuery(name) }, createName(name))];
+  return createBanner(
+    "failed",
+    ["You are not a member of study ", createName(study.getName()), ". "],
+    study.permittedNames.length > 0 && ["Your studies:", study.permittedNames.map(createLink)],
+  );
+}
+
 export class StatusBar {
   constructor(app) {
     this.app = app;
+    this.studyLabel = createElement("span", { class: "study" });
     this.label = createElement("span");
     const onchange = () => app.openGraph(this.graphSelect.value);
     this.graphSelect = createElement("select", { onchange, "aria-label": "Published graph" });
@@ -63,6 +75,7 @@ export class StatusBar {
     );
     setChildren(
       app.shell.status,
+      this.studyLabel,
       this.label,
       this.graphSelect,
       this.downloads,
@@ -91,6 +104,9 @@ export class StatusBar {
     const shownId = source?.searchId ?? "";
     const options = searchList.listGraphOptions();
     if (!options.some(([id]) => id === shownId)) options.unshift([shownId, shownId || "Select a graph…"]);
+    const studyName = study.getName();
+    updateChildren(this.studyLabel, studyName && ["Study ", createName(studyName)]);
+    document.title = studyName ? `${studyName} · fedcausal` : "fedcausal";
     updateChildren(
       this.label,
       source && this.createLabel(),
@@ -114,6 +130,7 @@ export class StatusBar {
     updateChildren(
       app.shell.banners,
       createReplicaBanner(),
+      createStudyBanner(),
       app.actionError && createBanner("failed", app.actionError.message, " ", createDismiss()),
       active &&
         createBanner(
