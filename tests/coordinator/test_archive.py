@@ -15,6 +15,7 @@ from fedcausal.coordinator.archive import archive_searches, build_directory_name
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.coordinator.storage.backup import write_backup
+from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME, BundleReader
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.errors import InputError, NotFoundError
 from testbed.coordinator_cluster import Cluster, wait_until
@@ -153,6 +154,31 @@ def test_archive_of_an_earlier_release_cannot_delete_withheld_answers(cluster, s
     with suppress(InputError):
         api.DELETE_SEARCH.call(cluster.admin, search_id=search_id)
     assert list_old_ids(cluster) == [search_id]
+
+
+def remove_explanations(path):
+    """As release 0.10.0 served the bundle after a worker's crash, but without the cluster's signature."""
+    with BundleReader(path) as bundle:
+        digests = {name: item for name, item in bundle.manifest.digests.items() if name != EXPLANATIONS_NAME}
+        manifest = msgspec.json.encode(replace(bundle.manifest, digests=digests, origin=None))
+    rewrite_members(path, {EXPLANATIONS_NAME: None, "manifest.sig": None, "manifest.json": manifest})
+    assert verify_bundle(path).outcome == "consistent"
+
+
+def test_copy_without_explanations_deletes_nothing_and_is_replaced(cluster, search_id, tmp_path):
+    expected = (path := save_bundle(cluster, search_id, tmp_path)).read_bytes()
+    remove_explanations(path)
+    request = api.DeletionRequest(compute_evidence_digest(path))
+    with pytest.raises(InputError, match="not that of the complete bundle"):
+        api.DELETE_SEARCH.call(cluster.admin, request, search_id=search_id)
+    assert run_archive(cluster, tmp_path) == [search_id] and path.read_bytes() == expected
+
+
+def test_repeated_archive_removes_the_temporary_file_of_a_killed_one(cluster, search_id, tmp_path):
+    (directory := save_bundle(cluster, search_id, tmp_path).with_name("verifier")).mkdir()
+    (directory / ".requirements.txt.a1_b2c3d.tmp").touch()
+    assert run_archive(cluster, tmp_path) == [search_id]
+    assert verify_bundle(directory.parent).outcome == "consistent"
 
 
 @pytest.mark.parametrize("defect", ["withheld", "other_graph"])

@@ -13,6 +13,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api.explanations import EXPLAIN_PART
 from fedcausal.client import Client
 from fedcausal.coordinator import consent, explanation_parts, explanations
+from fedcausal.coordinator.http import explanation_routes
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.state import records
@@ -20,6 +21,9 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
 from fedcausal.evidence.explanation.published import decode_explanations
+from fedcausal.protocol.errors import UnavailableError
+from fedcausal.replication.interface import SegmentUnavailableError
+from fedcausal.replication.replica import Replica
 from fedcausal.transport.background import run_in_background
 from fedcausal.web import endpoints
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
@@ -208,7 +212,44 @@ def test_graph_and_most_of_the_bundle_arrive_before_the_explanations(cluster, se
     assert read_explanations((tmp_path / "evidence.zip").read_bytes())
 
 
-def test_bundle_is_served_if_the_explanations_cannot_be_computed(cluster, search_id, log):
+def test_bundle_is_refused_while_the_explanations_fail_and_whole_afterwards(cluster, search_id, log):
     log.error = messages.WorkerCrashedError("had an internal error")
-    with zipfile.ZipFile(io.BytesIO(download_bundle(connect_to_follower(cluster), search_id))) as archive:
-        assert "graph.json" in archive.namelist() and EXPLANATIONS_NAME not in archive.namelist()
+    for replica_id in cluster.nodes:
+        with pytest.raises(UnavailableError):
+            download_bundle(cluster.connect_to(replica_id, retry_timeout=0), search_id)
+    log.error = None
+    assert read_explanations(download_bundle(connect_to_follower(cluster), search_id))
+
+
+def test_earlier_releases_bundle_is_refused_while_its_explanations_are_unavailable(
+    cluster, search_id, monkeypatch
+):
+    expected = download_bundle(cluster.analyst, search_id)
+    [entry], get_segment_path = list_entries(cluster, search_id), Replica.get_segment_path
+
+    async def deny_explanations(replica, digest):
+        if digest == entry.digest:
+            raise SegmentUnavailableError("the object store is down")
+        return await get_segment_path(replica, digest)
+
+    for module in (explanations, explanation_routes):
+        monkeypatch.setattr(module, "is_recomputable", lambda roster: False)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="object store is down"):
+        patch.setattr(Replica, "get_segment_path", deny_explanations)
+        download_bundle(cluster.connect_to(cluster.find_leader_id(), retry_timeout=0), search_id)
+    assert download_bundle(cluster.analyst, search_id) == expected
+
+
+def test_graph_whose_explanations_keep_failing_holds_up_no_older_one(cluster, search_id, monkeypatch):
+    cluster.wait_for_state(newer_id := cluster.submit_search(max_depth=0), "published")
+    explain_graph = explanation_parts.ExplanationPeers.explain_graph
+
+    async def fail_for_newer_graph(peers, services, graph):
+        if graph.search_id == newer_id:
+            raise messages.WorkerStarvedError("ran out of memory")
+        return await explain_graph(peers, services, graph)
+
+    monkeypatch.setattr(explanation_parts.ExplanationPeers, "explain_graph", fail_for_newer_graph)
+    monkeypatch.setattr(explanations, "_BACKGROUND_DELAY", 0)
+    wait_until(lambda: list_entries(cluster, search_id))
+    assert not list_entries(cluster, newer_id)

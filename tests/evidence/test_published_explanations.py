@@ -4,9 +4,11 @@ import io
 import json
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.evidence import releases
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME, finish_bundle, start_bundle, write_bundle
@@ -155,3 +157,18 @@ def test_later_release_shows_what_was_published(search, explanation, path, tmp_p
     report = verify_bundle(path, search.trusted_keys)
     assert report.outcome == "incomplete"
     assert {check.name for check in report.checks if check.outcome == "passed"} >= {"files", "origin"}
+
+
+def test_failed_estimate_costs_only_its_own_figure(search, explanations, explanation, monkeypatch):
+    pair, estimate_effects = {explanation.x, explanation.y}, EffectEstimator.estimate_effects
+
+    def fail_for_pair(estimator, question, *arguments, **options):
+        if {question.exposure, question.outcome} == pair:
+            raise np.linalg.LinAlgError("Eigenvalues did not converge")
+        return estimate_effects(estimator, question, *arguments, **options)
+
+    monkeypatch.setattr(EffectEstimator, "estimate_effects", fail_for_pair)
+    published = compute_explanations(search.graph, search.roster, search.inspector)
+    [changed] = [item.read_explanation() for item in published.pairs if item not in explanations.pairs]
+    assert {changed.x, changed.y} == pair and changed.tests == explanation.tests and not changed.effects
+    assert "its computation failed with LinAlgError" in " ".join(changed.notices)

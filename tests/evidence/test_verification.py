@@ -325,3 +325,9 @@ def test_trusted_keys_file(tmp_path):
     path.write_text("site_01 abc")
     with pytest.raises(InputError, match="line 1"):
         read_trusted_keys(path)
+
+
+def test_irregular_names_are_refused_without_a_withheld_site(search, path):
+    """The answers determine the list, and another one gives another graph."""
+    search.write_bundle(path, irregular_names=())
+    assert "has irregular_names" in get_problems(path)["roster and settings"]

@@ -9,7 +9,11 @@ from pathlib import Path
 import msgspec
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.evidence_copy import compute_evidence_digest, list_exclusive_rosters
+from fedcausal.coordinator.evidence_copy import (
+    compute_evidence_digest,
+    list_evidence_digests,
+    list_exclusive_rosters,
+)
 from fedcausal.evidence.bundle.archive import GRAPH_NAME, KEYS_NAME, TEST_PREFIX, BundleReader, CohortKey
 from fedcausal.evidence.bundle.verifier_files import save_verifier
 from fedcausal.evidence.concealment import CONCEALED_FLAG, Concealment
@@ -125,10 +129,9 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
         ):
             raise InputError(f"{directory} holds another graph; archive the search to another directory")
         sites = {site.name: site for site in api.LIST_SITES.call(connection)}
-        try:
-            _check_bundle(bundle_path, None)
+        if _should_keep_bundle(bundle_path, download_path):
             content = bundle_path.read_bytes()
-        except InputError:
+        else:
             _check_bundle(download_path, sites)
     create_directory(directory)
     write_atomically(bundle_path, content)
@@ -140,6 +143,17 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
             connection, None, _EXPORT_TIMEOUT, search_id=search_id, file_name=name
         ),
     )
+
+
+def _should_keep_bundle(archived_path: Path, download_path: Path) -> bool:
+    """Keep an intact copy, unless the download has all of its evidence and more."""
+    try:
+        _check_bundle(archived_path, None)
+    except InputError:
+        return False
+    with BundleReader(archived_path) as archived, BundleReader(download_path) as download:
+        digests = [set(list_evidence_digests(item.manifest.digests)) for item in (archived, download)]
+    return not digests[0] < digests[1]
 
 
 def _read_archived_graphs(directory: Path) -> list[GraphDocument]:

@@ -6,6 +6,7 @@ from pathlib import Path
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.evidence.bundle.archive import (
     ANSWER_PREFIX,
+    EXPLANATIONS_NAME,
     FIT_PREFIX,
     GRAPH_NAME,
     PLAN_PREFIX,
@@ -20,14 +21,14 @@ def compute_evidence_digest(bundle_path: Path) -> str:
         return combine_evidence_digests(bundle.manifest.digests)
 
 
+def list_evidence_digests(digests: Mapping[str, str]) -> list[str]:
+    """Select the manifest's digests of the graph, its inputs and results. keys.json can gain signatures."""
+    prefixes = ANSWER_PREFIX, EXPLANATIONS_NAME, FIT_PREFIX, GRAPH_NAME, PLAN_PREFIX, TEST_PREFIX
+    return [digests[name] for name in sorted(digests) if name.startswith(prefixes)]
+
+
 def combine_evidence_digests(digests: Mapping[str, str]) -> str:
-    """Hash the manifest's digests of the graph and its inputs. keys.json can gain signatures later."""
-    names = sorted(
-        name
-        for name in digests
-        if name.startswith((ANSWER_PREFIX, FIT_PREFIX, GRAPH_NAME, PLAN_PREFIX, TEST_PREFIX))
-    )
-    return compute_digest("".join(digests[name] for name in names).encode())
+    return compute_digest("".join(list_evidence_digests(digests)).encode())
 
 
 def list_exclusive_rosters(search: SearchStatus, searches: Iterable[SearchStatus]) -> list[str]:

@@ -1,7 +1,7 @@
 """The leader computes each graph's explanations once and stores them in the log. Every replica reads them."""
 
 import asyncio
-import logging
+import math
 import time
 from functools import lru_cache
 from typing import TYPE_CHECKING
@@ -16,17 +16,16 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.evidence.explanation.published import PublishedExplanations, PublishedPair, decode_explanations
 from fedcausal.evidence.releases import is_recomputable
 from fedcausal.protocol.encoding import compute_digest
-from fedcausal.protocol.errors import FedcausalError, UnavailableError
+from fedcausal.protocol.errors import UnavailableError
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.replication.interface import SegmentUnavailableError
 
 if TYPE_CHECKING:
     from fedcausal.coordinator.services import Services
 
-logger = logging.getLogger(__name__)
-
 # Seconds after a publication, unless a download asks earlier. A search that follows at once keeps the worker.
 _BACKGROUND_DELAY = 10.0
+_RETRY_DELAY = 60.0
 _CACHE_BYTES = 64 << 20
 _DECOMPRESSED_PAIR_COUNT = 256
 
@@ -41,11 +40,13 @@ def find_explanations_digest(store: Store, graph: messages.GraphReference) -> st
 
 
 async def find_readable_digest(store: Store, graph: messages.GraphReference) -> str:
-    """Like `find_explanations_digest`, but a segment that no replica can provide counts as absent."""
+    """Like `find_explanations_digest`, but an unavailable segment counts as absent if it is recomputable."""
     try:
         if digest := find_explanations_digest(store, graph):
             await store.log.get_segment_path(digest)
     except SegmentUnavailableError:
+        if not is_recomputable(await store.read_roster(graph.roster_version)):
+            raise
         return ""
     return digest
 
@@ -85,17 +86,17 @@ class ExplanationWriter:
         self._services, self._writer, self._store = services, writer, writer.store
         # By search id.
         self._tasks: dict[str, asyncio.Task[bool]] = {}
-        # The digests of the graphs that the background duty has finished with.
-        self._visited_digests: set[str] = set()
+        # By search id and graph digest: when the background duty may try it again, on the monotonic clock.
+        self._retry_times: dict[tuple[str, str], float] = {}
 
     def stop(self) -> None:
         for task in self._tasks.values():
             task.cancel()
 
     async def wait_for_explanations(self, search_id: str, timeout: float | None = None) -> bool:
-        """Store them for the current consent, if that is not done. Return False if they cannot be computed.
+        """Store them for the current consent, unless done. Return False for an earlier release's graph.
 
-        The computation goes on after `timeout` seconds.
+        The computation goes on after `timeout` seconds. Its failure is raised, and the next call repeats it.
         """
         if search_id not in self._tasks:
             self._tasks[search_id] = task = asyncio.create_task(self._store_explanations(search_id))
@@ -113,13 +114,16 @@ class ExplanationWriter:
             if (
                 publication
                 and not publication.explanations
-                and publication.graph_digest not in self._visited_digests
+                and time.monotonic() >= self._retry_times.get((search_id, publication.graph_digest), 0.0)
                 and abs(age) > _BACKGROUND_DELAY
                 and self._store.state.is_upgraded
             ):
+                retry_delay = _RETRY_DELAY
                 with log_failure("explain_published_graphs", search_id=search_id):
                     if not await self.wait_for_explanations(search_id):
-                        self._visited_digests.add(publication.graph_digest)
+                        retry_delay = math.inf
+                # A graph that keeps failing must not hold up the older ones.
+                self._retry_times[search_id, publication.graph_digest] = time.monotonic() + retry_delay
                 return
 
     def _forget_task(self, search_id: str) -> None:
@@ -135,14 +139,7 @@ class ExplanationWriter:
         graph = await conceal_graph(self._store, graph)
         if await find_readable_digest(self._store, graph):
             return True
-        try:
-            content = await self._services.explanation_peers.explain_graph(self._services, graph)
-        except FedcausalError as error:
-            if isinstance(error, UnavailableError) and type(error) is not messages.WorkerCrashedError:
-                raise
-            # The bundle's other evidence must stay available.
-            logger.warning("cannot explain the graph", extra={"search_id": search_id, "error": str(error)})
-            return False
+        content = await self._services.explanation_peers.explain_graph(self._services, graph)
         entry = StoredExplanations(compute_digest(content), graph.roster.withheld_sites, TEST_CODE_VERSION)
         await self._writer.commit(RecordExplanations(search_id, graph.digest, entry), content, entry.digest)
         return True

@@ -1,5 +1,6 @@
 """One search on a local cluster that nobody else operates."""
 
+import math
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -16,13 +17,15 @@ from fedcausal.simulation.local_cluster import LocalCluster
 
 SEARCH_ID = "run"
 _RETRY_TIMEOUT = 1.0
+# Seconds from a request's first failure. A worker that always crashes looks like an outage.
+_OUTAGE_TIMEOUT = 300.0
 _POLL_INTERVAL = 0.1
 
 T = TypeVar("T")
 
 
 class LocalSearch:
-    """Waits through any outage of the cluster, but raises as soon as a node has exited by itself."""
+    """Waits through an outage of the cluster, but raises as soon as a node has exited by itself."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
@@ -78,9 +81,12 @@ class LocalSearch:
         ).document
 
     def _call_cluster(self, send_request: Callable[[], T]) -> T:
+        deadline = math.inf
         while True:
             self._cluster.check_nodes()
             try:
                 return send_request()
             except UnavailableError:
-                continue
+                deadline = min(deadline, time.monotonic() + _OUTAGE_TIMEOUT)
+                if time.monotonic() > deadline:
+                    raise

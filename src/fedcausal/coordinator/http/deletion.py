@@ -4,10 +4,12 @@ import msgspec
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import combine_evidence_digests, list_exclusive_rosters
+from fedcausal.coordinator.explanations import find_explanations_digest
 from fedcausal.coordinator.http.bundle_routes import compute_member_digests
 from fedcausal.coordinator.http.router import Context
 from fedcausal.coordinator.state.commands.searches import DeleteSearch, check_deletable
 from fedcausal.coordinator.workers import messages
+from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
 from fedcausal.protocol.errors import InputError, UnavailableError
 
 # A graph, and by version the rosters that expire after its deletion.
@@ -45,10 +47,13 @@ async def _check_copy(context: Context, request: api.DeletionRequest, evidence: 
             f"search {graph.search_id!r} is published, so its deletion needs the evidence_digest of a "
             "complete bundle; use `fedcausal cluster archive` of the cluster's release"
         )
-    if combine_evidence_digests(await compute_member_digests(context, graph)) != request.evidence_digest:
+    digests = await compute_member_digests(context, graph)
+    if explanations_digest := find_explanations_digest(context.node.store, graph):
+        digests[EXPLANATIONS_NAME] = explanations_digest
+    if combine_evidence_digests(digests) != request.evidence_digest:
         raise InputError(
             f"evidence_digest is not that of the complete bundle of search {graph.search_id!r}; "
-            "archive the search to another directory"
+            "archive the search to another directory, with the command of the cluster's release"
         )
     for version, view in views.items():
         task = messages.ListTests(view, api.TestPageRequest(limit=1))

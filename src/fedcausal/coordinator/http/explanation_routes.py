@@ -64,7 +64,7 @@ async def resolve_explained_graph(
 ) -> tuple[GraphReference, bool]:
     """Return the graph with its `explanations_digest`, and whether the leader is still computing them.
 
-    The digest is also empty if the leader cannot compute them.
+    The digest is also empty for a graph of an earlier release that has none under the current consent.
     """
     node, graph, poll_count = context.node, await resolve_graph(context), 0
     if not context.has_quorum:

@@ -19,6 +19,8 @@ VERIFIER_DIRECTORY_NAME = "verifier"
 
 _REQUIREMENTS_NAME = "requirements.txt"
 _FILE_NAME = re.compile(r"requirements\.txt|fedcausal-[0-9][0-9a-z.+]*-py3-none-any\.whl")
+# What `write_output` leaves if its process is killed.
+_TEMPORARY_FILE_NAME = re.compile(rf"\.({_FILE_NAME.pattern})\.\w+\.tmp")
 _WHEEL_METADATA = "Wheel-Version: 1.0\nGenerator: fedcausal\nRoot-Is-Purelib: true\nTag: py3-none-any\n"
 
 
@@ -89,10 +91,11 @@ def save_verifier(bundle_path: Path, fetch_file: Callable[[str], bytes]) -> None
 
 
 def remove_other_verifier(bundle_path: Path) -> None:
-    """Remove the files of the bundle that this one has replaced."""
+    """Remove the files of the bundle that this one has replaced, and those of an interrupted write."""
     digests = read_verifier_digests(bundle_path)
     for path in bundle_path.with_name(VERIFIER_DIRECTORY_NAME).glob("*"):
-        if _FILE_NAME.fullmatch(path.name) and not _has_digest(path, digests.get(path.name)):
+        is_own = _FILE_NAME.fullmatch(path.name) or _TEMPORARY_FILE_NAME.fullmatch(path.name)
+        if is_own and not _has_digest(path, digests.get(path.name)):
             remove_output(path)
 
 

@@ -1,7 +1,8 @@
 """Why a pair of variables has, or lacks, an edge. The command line and the web app show this."""
 
 import difflib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -68,6 +69,15 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     adjustments: tuple[Adjustment, ...] = ()
     stability: EdgeStability | None = None
     stability_sentences: tuple[str, ...] = ()
+
+
+@contextmanager
+def _refuse_failed_estimate() -> Iterator[None]:
+    """A numerical failure recurs on the same answers, so it must cost only its own estimate."""
+    try:
+        yield
+    except (ArithmeticError, ValueError) as error:
+        raise EffectRefusedError(f"its computation failed with {type(error).__name__}") from error
 
 
 class PairExplainer:
@@ -172,7 +182,9 @@ class PairExplainer:
 
     def estimate_effects(self, request: EffectRequest) -> list[Effect]:
         """Raise InputError, with the cause, if no stored answer gives an estimate."""
-        return self.get_estimator([request]).answer_questions(request.list_questions())
+        estimator = self.get_estimator([request])
+        with _refuse_failed_estimate():
+            return estimator.answer_questions(request.list_questions())
 
     def find_adjustment(
         self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool = False
@@ -206,7 +218,8 @@ class PairExplainer:
             return adjustment
         question = EffectQuestion(adjustment.exposure, adjustment.outcome, adjustment.given)
         try:
-            effects = self._estimator.estimate_effects(question, _MAX_CONTRAST_COUNT)
+            with _refuse_failed_estimate():
+                effects = self._estimator.estimate_effects(question, _MAX_CONTRAST_COUNT)
         except EffectRefusedError as error:
             return adjustment.add_refusal(str(error))
         return replace(adjustment, effects=tuple(effects))
@@ -229,7 +242,10 @@ class PairExplainer:
         for exposure, outcome in (pair, pair[::-1]):
             try:
                 question = EffectQuestion(exposure, outcome, tuple(given))
-                effects = self._estimator.estimate_effects(question, _MAX_CONTRAST_COUNT, suggests_set=False)
+                with _refuse_failed_estimate():
+                    effects = self._estimator.estimate_effects(
+                        question, _MAX_CONTRAST_COUNT, suggests_set=False
+                    )
                 return replace(explanation, effects=(*explanation.effects, *effects))
             except EffectRefusedError as error:
                 errors.append(error)

@@ -306,6 +306,8 @@ class _Verifier:
             problems.append(f"{layout.GRAPH_NAME} misstates the roster's population")
         if self._graph.settings.population_name not in ("", population and population.name):
             problems.append(f"the settings in {layout.GRAPH_NAME} name another population than the roster")
+        if self._bundle.manifest.irregular_names is not None and not site_names & {*self._withheld_sites}:
+            problems.append(f"{layout.MANIFEST_NAME} has irregular_names, but no site's answers are withheld")
         if self._settings != self._graph.settings:
             problems.append(f"{layout.SETTINGS_NAME} differs from the settings in {layout.GRAPH_NAME}")
         problems += [
