@@ -45,12 +45,16 @@ def build_values(domain, person_ids, concept_ids, days, values, unit_ids, second
     """`seconds` are the times of day."""
     times = np.asarray(days, np.int64) * 86_400 + (np.nan if seconds is None else seconds)
     columns = {f"{domain}_datetime": times, "value_as_number": values, "unit_concept_id": unit_ids}
+    if domain == "measurement":
+        columns["measurement_time"] = pa.nulls(len(times), pa.string())
     return build_records(domain, person_ids, concept_ids, days, **columns)
 
 
 def build_persons(person_ids, birth_years, gender_ids):
+    """With an empty table `death`."""
     return {
-        "person": build_table(person_id=person_ids, year_of_birth=birth_years, gender_concept_id=gender_ids)
+        **build_records("death", *[np.empty(0, np.int64)] * 3),
+        "person": build_table(person_id=person_ids, year_of_birth=birth_years, gender_concept_id=gender_ids),
     }
 
 

@@ -13,14 +13,16 @@ import pytest
 from fedcausal.ingest.omop import pivot
 from fedcausal.ingest.omop.extract import extract_study
 from fedcausal.ingest.omop.query import TableLocations
+from fedcausal.ingest.omop.study_dictionary import check_study, load_dictionary
 from fedcausal.ingest.omop.study_file import read_study
 from fedcausal.ingest.sources.database import connect_database
 from fedcausal.protocol.errors import InputError
 from testbed import omop_tables
-from testbed.databases import execute_statements
+from testbed.databases import create_duckdb_file, execute_statements
 from testbed.omop_tables import FEMALE, MALE, RECORD_TABLES, RELEASE_DATE, RELEASE_DAY
 
 PATIENT_COUNT = 400
+PERIOD_END = "observation_period_end_date"
 # Concept 13 has two ancestors in a set, and concept 30 is in none.
 DESCENDANTS = {10: [11, 12, 13], 11: [13], 20: [13, 21], 30: []}
 UNITS = {"unit": "g", "unit_factors": {"1": 1, "2": 0.1, "0": 2}, "lower": 0.5, "upper": 15}
@@ -64,10 +66,11 @@ def generate_tables():
     tables |= omop_tables.build_persons(
         ids[5:], generator.integers(1930, 2000, PATIENT_COUNT)[5:], genders[5:]
     )
-    starts = draw_days(2 * PATIENT_COUNT) - 40
-    tables |= omop_tables.build_periods(
-        np.tile(ids, 2), starts, starts + generator.integers(0, 90, len(starts))
-    )
+    starts = draw_days(PATIENT_COUNT) - 60
+    ends = starts + generator.integers(0, 60, PATIENT_COUNT)
+    later_starts = ends + generator.integers(2, 10, PATIENT_COUNT)
+    later_ends = later_starts + generator.integers(0, 120, PATIENT_COUNT)
+    tables |= omop_tables.build_periods(np.tile(ids, 2), [*starts, *later_starts], [*ends, *later_ends])
     for domain in RECORD_TABLES:
         count = PATIENT_COUNT * {"death": 1, "drug": 8}.get(domain, 20)
         columns = generator.choice(ids, count), generator.choice([0, 10, 11, 12, 13, 20, 21, 30], count)
@@ -147,7 +150,9 @@ def compute_expected_rows(cohort, cutoff_date):
         ]
         if not period_ends:
             continue
-        end_date = min(max(period_ends), cutoff_date)
+        end_date = min(*period_ends, cutoff_date, *(row["death_date"] for row in rows["death"]))
+        if end_date < index_date:
+            continue
         if cohort.get("censor_at_cohort_end"):
             end_date = min(end_date, max(end for start, end in entries if start == index_date))
         expected = {"person_id": person_id}
@@ -172,7 +177,9 @@ def compute_values(rows, definition, index_date, observed_days):
         return [is_in_set(person["gender_concept_id"], definition) if person["gender_concept_id"] else None]
     first_day, last_day = definition["window"]
     end_day = min(last_day, observed_days)
-    records = [((day - index_date).days, *rest) for day, *rest in list_records(rows, definition)]
+    start_date = min(row["observation_period_start_date"] for row in rows["observation_period"])
+    records = [record for record in list_records(rows, definition) if record[0] >= start_date]
+    records = [((day - index_date).days, *rest) for day, *rest in records]
     records = [record for record in records if first_day <= record[0] <= end_day]
     if aggregate == "last_value":
         candidates = []
@@ -198,7 +205,7 @@ def compute_values(rows, definition, index_date, observed_days):
     ("cohort", "cutoff_date"),
     [
         ({"index": {"domain": "drug", "concepts": [11]}, "prior_observation_days": 10}, None),
-        ({"index": {"domain": "death"}}, RELEASE_DATE - timedelta(15)),
+        ({"index": {"domain": "device"}}, RELEASE_DATE - timedelta(15)),
         ({"definition_id": 7}, None),
         ({"definition_id": 8, "censor_at_cohort_end": True}, date(2030, 1, 1)),
     ],
@@ -211,7 +218,7 @@ def test_every_aggregate_and_domain_equals_its_definition(
     expected = list(compute_expected_rows(cohort, cutoff_date or RELEASE_DATE))
     assert len(expected) > 100
     # The index event can determine these.
-    varying_names = VARIABLES.keys() - {"death", "drug 0", "drug 2"}
+    varying_names = VARIABLES.keys() - {"death", "drug 0", "drug 2", "device 0", "device 2"}
     assert all(len({row[name] for row in expected}) > 1 for name in varying_names)
     assert rows == expected
 
@@ -261,6 +268,21 @@ def test_names_stay_text(create_database, tmp_path):
         ("DELETE FROM cdm_source", "pass --cutoff-date"),
         ("DELETE FROM vocabulary WHERE vocabulary_id = 'None'", "vocabulary_version"),
         ("DROP TABLE observation_period", "(?s)the query failed.*observation_period"),
+        ("DROP TABLE death", "(?s)the query failed.*death"),
+        (
+            "INSERT INTO person SELECT * FROM person WHERE person_id < 8",
+            "3 rows break .* person_id of its own",
+        ),
+        (
+            f"UPDATE observation_period SET {PERIOD_END} = NULL WHERE person_id = 7",
+            "2 rows break .* an end date",
+        ),
+        (
+            f"INSERT INTO observation_period SELECT person_id, MAX({PERIOD_END}) + 1, MAX({PERIOD_END}) + 5 "
+            "FROM observation_period GROUP BY person_id",
+            "400 rows break .* neither overlap nor adjoin",
+        ),
+        ("DELETE FROM concept_ancestor", "concept_ancestor has 0 rows"),
     ],
 )
 def test_unusable_database_is_refused(create_database, tmp_path, statement, expected_message):
@@ -278,3 +300,62 @@ def test_steward_is_told_of_unmatched_variables_units_and_domains(create_databas
     domain_warning, unmatched_warning, unit_warning = warnings
     assert "concept 10 of variable 'test' has the domain 'Drug'" in domain_warning
     assert "no record matches 'old'" in unmatched_warning and "'test' is missing for" in unit_warning
+
+
+def extract_last_values(create_database, directory, columns, **options):
+    """`columns` are those of `measurement` that differ from one measurement of 1 on the index date."""
+    day, ids = RELEASE_DAY - 10, columns.pop("person_id")
+    tables = omop_tables.build_vocabulary({"Measurement": {10: []}})
+    tables |= omop_tables.build_persons([1], [1950], [MALE]) | omop_tables.build_periods([1], [0], [day + 5])
+    ones = np.ones(len(ids), int)
+    tables |= omop_tables.build_values("measurement", ids, 10 * ones, day * ones, 1.0 * ones, ones)
+    tables |= omop_tables.build_records("visit", [1], [0], [day])
+    for name, values in columns.items():
+        tables["measurement"] = tables["measurement"].drop_columns(name).append_column(name, values)
+    variable = VARIABLES["measurement 9"] | {"lower": 0, "upper": 100} | options
+    rows, _ = extract_rows(
+        create_database(tables), directory, {"index": {"domain": "visit"}}, {"x": variable}
+    )
+    return [row["x"] for row in rows]
+
+
+@pytest.mark.parametrize(
+    ("value", "options"),
+    [
+        (pa.array([0.21], pa.float32()), {"lower": 0.21}),
+        (pa.array([70.0]), {"upper": 0.7, "unit_factors": {"1": 0.01}}),
+    ],
+)
+def test_last_value_keeps_a_value_that_equals_a_bound(create_database, tmp_path, value, options):
+    columns = {"person_id": [1], "value_as_number": value}
+    [result] = extract_last_values(create_database, tmp_path, columns, **options)
+    assert np.float32(result) == np.float32(options.get("lower") or options["upper"])
+
+
+def test_last_value_follows_measurement_time(create_database, tmp_path):
+    times, values = ["8:00", "18:00:00", "09:30", "2026-06-20", None], [20.0, 10.0, 30.0, 40.0, 50.0]
+    columns = {"person_id": [1] * 5, "measurement_time": pa.array(times), "value_as_number": pa.array(values)}
+    assert extract_last_values(create_database, tmp_path, columns) == [10]
+
+
+def test_duckdb_file_may_have_the_name_of_its_schema(tmp_path):
+    create_duckdb_file(tmp_path / "other", {("cdm", name): item for name, item in TABLES.items()})
+    url = str((tmp_path / "other").rename(tmp_path / "cdm.duckdb"))
+    rows, _ = extract_rows(
+        url, tmp_path, {"definition_id": 7}, {"age": VARIABLES["age"]}, TableLocations("cdm")
+    )
+    assert len(rows) == len(list(compute_expected_rows({"definition_id": 7}, RELEASE_DATE)))
+
+
+def test_unit_of_a_study_file_must_be_the_dictionarys(tmp_path):
+    path, variables = tmp_path / "study.toml", {"x": VARIABLES["measurement 9"] | {"unit": "g/dL"}}
+    path.write_text(f"cohort.definition_id = 1\nvariables = {format_value(variables)}")
+
+    def check_unit(unit):
+        (tmp_path / "variables.csv").write_text(f"name,type,unit\nx,continuous,{unit}\n")
+        check_study(read_study(path), path, load_dictionary(tmp_path / "variables.csv"))
+
+    for unit in ("", "g/dl", "g / dL"):
+        check_unit(unit)
+    with pytest.raises(InputError, match="the unit 'g/dL', but the dictionary 'g/L'"):
+        check_unit("g/L")

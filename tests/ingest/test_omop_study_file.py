@@ -58,7 +58,7 @@ def test_digest_changes_only_with_the_definitions(load_text):
     text = COHORT + ULCER + AGE
     digest = load_text(text).study_digest
     # Sites of different releases must agree, unless EXTRACTION_VERSION changes.
-    assert digest == "3aca250fb532a03d1df11cf0da2202ac9c78ab8c5942c4b24e3d70b47353c86e"
+    assert digest == "cb7a5380ec67ba05cb6b322030f3b07234c1543a92b3c7e74f4744b81df4c094"
     respelled = ULCER.replace("[3, 4]", '[4, 3], descendants = true, description = "x", tiered = false')
     assert load_text(f"# A comment\n{COHORT}{AGE}{respelled}").study_digest == digest
     for old, new in [

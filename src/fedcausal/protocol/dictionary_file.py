@@ -63,7 +63,8 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
-    rows, delimiter = read_table_rows(path, ("name", "type"), _HEADER[2:] + _DECLARATION_COLUMNS)
+    optional_columns = (*_HEADER[2:], *_DECLARATION_COLUMNS, *_FOLLOW_UP_COLUMNS, "cut_points")
+    rows, delimiter = read_table_rows(path, ("name", "type"), optional_columns)
     return parse_dictionary_rows(path, {f"line {line}": row for line, row in rows.items()}, delimiter)
 
 
@@ -144,7 +145,8 @@ def read_table_rows(
     other_columns = sorted(set(columns) - {*required_columns, *optional_columns})
     for column in (column for column in optional_columns if column not in columns):
         candidates = [other for other in other_columns if _may_be_misspelling(other, column)]
-        for match in difflib.get_close_matches(column, candidates, 1, _MIN_COLUMN_SIMILARITY):
+        matches = difflib.get_close_matches(column, candidates, 1, _MIN_COLUMN_SIMILARITY)
+        for match in (*matches, *(other for other in other_columns if other in _list_long_names(column))):
             raise InputError(
                 f"{path}, line {header.line}: column {match!r} would be ignored; rename it to {column!r}, "
                 f"or add an empty column {column!r}"
@@ -167,6 +169,10 @@ def read_table_rows(
     except csv.Error as error:
         raise InputError(f"{path}, line {line}: {error}") from error
     return rows, header.delimiter
+
+
+def _list_long_names(column: str) -> list[str]:
+    return [f"{column}_{suffix}" for suffix in ("column", "name", "variable", "days")]
 
 
 def _may_be_misspelling(name: str, column: str) -> bool:

@@ -1,6 +1,7 @@
 """Converts a column of dates to days since 1970-01-01, which float32 holds exactly."""
 
 import math
+import re
 from contextlib import suppress
 from datetime import datetime
 from functools import lru_cache
@@ -32,6 +33,9 @@ from fedcausal.protocol.text_values import MISSING_SPELLINGS, fold_text
 _CACHED_TEXT_COUNT = 1 << 16
 # A time of day after an ISO date. Removing it leaves the local day, and few distinct texts.
 _TIME_SUFFIX = r"^(\s*[0-9]{4}-[0-9]{2}-[0-9]{2})[ T][0-9]{1,2}:[0-9]{2}.*$"
+_ADJACENT_FIELDS = re.compile(r"(?:%[YymdjHMS]){2,}")
+# In nanoseconds this is the year 2261. In any other unit it is far beyond every real date.
+_MAX_TYPE_FRACTION = 0.999
 _ADVICE = 'export it as YYYY-MM-DD, or set `date_format` in the mapping file, as in "%d/%m/%Y"'
 
 
@@ -56,7 +60,7 @@ class DateConverter:
         if array.null_count == len(array):
             days = np.full(len(array), np.nan)
         elif pa.types.is_date(value_type) or pa.types.is_timestamp(value_type):
-            days = array.cast(value_type).cast(pa.date32()).cast(pa.int32()).to_numpy(zero_copy_only=False)
+            days = self._convert_typed_dates(array.cast(value_type))
         elif is_text_type(value_type) or (is_number_type(value_type) and self._mapping.date_format):
             days = self._parse_texts(array)
         else:
@@ -64,6 +68,17 @@ class DateConverter:
             raise InvalidValueError(None, "the wrong type", detail)
         column = np.where(np.isin(days, self._missing_days), np.nan, days).astype(np.float32)
         return enforce_bounds(column, array, self._variable, self._mapping, format_day)
+
+    def _convert_typed_dates(self, array: pa.Array) -> Column:
+        """A database stores an infinite date as the largest number of its type, which a driver may shift."""
+        stored = array.view(pa.int32() if array.type == pa.date32() else pa.int64()).fill_null(0).to_numpy()
+        is_infinite = np.abs(stored.astype(float)) > _MAX_TYPE_FRACTION * np.iinfo(stored.dtype).max
+        if is_infinite.any():
+            if self._mapping.out_of_bounds != "missing":
+                detail = 'the date is infinite; export it as null, or set out_of_bounds = "missing"'
+                raise InvalidValueError(int(is_infinite.argmax()), "an infinite value", detail)
+            array = pc.if_else(is_infinite, None, array)
+        return array.cast(pa.date32()).cast(pa.int32()).to_numpy(zero_copy_only=False)
 
     def _parse_texts(self, array: pa.Array) -> Column:
         texts = array
@@ -88,7 +103,18 @@ class DateConverter:
         return self._parse_formatted_day(text) if self._mapping.date_format else parse_day(text)
 
     def _parse_formatted_day(self, text: str) -> int:
-        try:
-            return (datetime.strptime(text, self._mapping.date_format or "").date() - DATE_ORIGIN).days
-        except ValueError:
-            raise ValueError(f"does not have the date_format {self._mapping.date_format!r}") from None
+        """Adjacent fields need their full width, except for the leading zeros that a number loses."""
+        date_format = self._mapping.date_format or ""
+        if text.isdecimal() and _ADJACENT_FIELDS.fullmatch(date_format):
+            text = text.zfill(len(DATE_ORIGIN.strftime(date_format)))
+        with suppress(ValueError):
+            parsed = datetime.strptime(text, date_format)
+            if all(
+                _format_fields(parsed, fields) in text for fields in _ADJACENT_FIELDS.findall(date_format)
+            ):
+                return (parsed.date() - DATE_ORIGIN).days
+        raise ValueError(f"does not have the date_format {date_format!r}")
+
+
+def _format_fields(time: datetime, fields: str) -> str:
+    return time.strftime(fields.replace("%Y", f"{time.year:04d}"))

@@ -1,7 +1,7 @@
 """Runs a study against a site's OMOP database."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from fedcausal.ingest.omop.query import (
     translate_query,
 )
 from fedcausal.ingest.omop.study_file import Demographic, LastValue, Study, compute_study_digest
+from fedcausal.ingest.omop.table_rules import check_tables
 from fedcausal.ingest.sources.database import Database
 from fedcausal.ingest.sources.query_source import QuerySource
 from fedcausal.protocol.extraction import MAX_VOCABULARY_VERSION_LENGTH, Extraction
@@ -38,6 +39,7 @@ def extract_study(
     export_path: Path | None = None,
 ) -> OmopExport:
     """`export_path` keeps the result, as in `QuerySource`."""
+    locations = _add_catalog(database, locations)
     extraction = Extraction(
         compute_study_digest(study),
         _read_vocabulary_version(database, locations),
@@ -45,6 +47,7 @@ def extract_study(
     )
     warnings, pivot = _check_concepts(database, study, locations), Pivot(study)
     database.prefer_table_scans()
+    check_tables(database, study, locations)
     with database.run_query(
         compile_study(study, extraction.cutoff_date, locations, database.dialect)
     ) as rows:
@@ -56,10 +59,18 @@ def extract_study(
 def read_cutoff_date(database: Database, locations: TableLocations) -> date:
     """The latest date of any record would be that of one patient, so it could not be published."""
     template = "SELECT CAST(MAX(source_release_date) AS DATE) FROM cdm_source"
+    locations = _add_catalog(database, locations)
     [(cutoff_date,)] = database.fetch_rows(translate_query(template, locations, database.dialect))
     if cutoff_date is None:
         raise DataError("the table cdm_source has no source_release_date; pass --cutoff-date")
     return cutoff_date
+
+
+def _add_catalog(database: Database, locations: TableLocations) -> TableLocations:
+    if database.dialect != "duckdb":
+        return locations
+    [(catalog,)] = database.fetch_rows("SELECT current_database()")
+    return replace(locations, catalog=catalog)
 
 
 def _read_vocabulary_version(database: Database, locations: TableLocations) -> str:

@@ -5,11 +5,13 @@ So it scans a table once for all variables with the same aggregate, and no datab
 Only numbers and constants are formatted into the templates. SQLGlot inserts every name, and quotes it.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
 
+import numpy as np
 import sqlglot
 from sqlglot import exp
 
@@ -41,6 +43,10 @@ _COUNT_EXPRESSIONS = {
     "days": "COUNT(DISTINCT day_offset)",
     "concepts": "COUNT(DISTINCT concept_id)",
 }
+# The column is text, and can hold anything. Times of 24 hours sort as text once they have two digits.
+_MEASUREMENT_TIME = """CASE WHEN UPPER(CAST(r.measurement_time AS TEXT)) LIKE '%M' THEN NULL
+  WHEN CAST(r.measurement_time AS TEXT) LIKE '_:__%' THEN '0' || CAST(r.measurement_time AS TEXT)
+  WHEN CAST(r.measurement_time AS TEXT) LIKE '__:__%' THEN CAST(r.measurement_time AS TEXT) END"""
 _CONCEPT_SETS = """
 SELECT variable_index, concept_id FROM (
   SELECT variable_index, concept_id, is_excluded FROM listed_concept
@@ -60,6 +66,8 @@ class TableLocations:
     vocabulary_schema: str | None = None
     # TABLE or SCHEMA.TABLE. By default `cohort` in `schema`.
     cohort_table: str | None = None
+    # DuckDB names it after the file, and cannot tell it from a schema of the same name.
+    catalog: str | None = None
 
 
 def translate_query(
@@ -81,6 +89,8 @@ def translate_query(
             schema = locations.schema
         if schema:
             table.set("db", exp.to_identifier(schema, quoted=True))
+            if locations.catalog:
+                table.set("catalog", exp.to_identifier(locations.catalog, quoted=True))
     return query.sql(dialect, pretty=True)
 
 
@@ -143,13 +153,30 @@ def _format_float(number: float) -> str:
 
 
 def _get_bounds(definition: LastValue) -> tuple[float, float]:
+    """Return the range of the numbers that are within the bounds once rounded to float32, like a file's."""
+
+    def widen_bound(bound: float, direction: float) -> float:
+        rounded = np.float32(bound)
+        midpoint = (float(rounded) + float(np.nextafter(rounded, np.float32(direction)))) / 2
+        return math.nextafter(midpoint, -direction)
+
     lower, upper = definition.lower, definition.upper
-    return -1e38 if lower is None else lower, 1e38 if upper is None else upper
+    return (
+        -1e38 if lower is None else widen_bound(lower, -math.inf),
+        1e38 if upper is None else widen_bound(upper, math.inf),
+    )
 
 
 def _define_patients(cohort: CohortDefinition, cutoff: str) -> list[str]:
-    """A patient whose first entry lacks the prior observation is left out, and does not enter later."""
-    end_dates = ["MAX(CAST(o.observation_period_end_date AS DATE))", cutoff]
+    """A patient whose first entry lacks the prior observation is left out, and does not enter later.
+
+    By the model's conventions an observation period can end up to 60 days after the patient's death.
+    """
+    end_dates = [
+        "MAX(CAST(o.observation_period_end_date AS DATE))",
+        f"COALESCE(MAX(x.death_date), {cutoff})",
+        cutoff,
+    ]
     if cohort.index:
         table = DOMAIN_TABLES[cohort.index.domain]
         concept_join = (
@@ -169,11 +196,17 @@ def _define_patients(cohort: CohortDefinition, cutoff: str) -> list[str]:
             ) AS numbered WHERE entry_number = 1"""
         end_dates += [f"COALESCE(MAX(e.end_date), {cutoff})"] * cohort.censor_at_cohort_end
     patients = f"""
-        SELECT e.person_id, e.index_date, LEAST({", ".join(end_dates)}) - e.index_date AS observed_days
+        SELECT e.person_id, e.index_date, LEAST({", ".join(end_dates)}) - e.index_date AS observed_days,
+          MIN(f.start_date) - e.index_date AS first_observed_day
         FROM first_entry AS e JOIN person AS d ON d.person_id = e.person_id
         JOIN observation_period AS o ON o.person_id = e.person_id
+        JOIN (SELECT person_id, MIN(CAST(observation_period_start_date AS DATE)) AS start_date
+          FROM observation_period GROUP BY person_id) AS f ON f.person_id = e.person_id
+        LEFT JOIN (SELECT person_id, MIN(CAST(death_date AS DATE)) AS death_date
+          FROM death GROUP BY person_id) AS x ON x.person_id = e.person_id
         WHERE e.index_date - CAST(o.observation_period_start_date AS DATE) >= {cohort.prior_observation_days}
           AND e.index_date <= CAST(o.observation_period_end_date AS DATE) AND e.index_date <= {cutoff}
+          AND e.index_date <= COALESCE(x.death_date, {cutoff})
         GROUP BY e.person_id, e.index_date"""
     return [f"first_entry AS ({entries})", f"patient AS ({patients})"]
 
@@ -221,16 +254,24 @@ def _aggregate_records(definition: WindowedDefinition, variables: str) -> str:
               JOIN concept_set AS s ON s.variable_index = v.variable_index
             ) AS v ON v.concept_id = r.{table.concept_column}"""
     source = f"{table.name} AS r {variable_join} JOIN patient AS p ON p.person_id = r.person_id"
-    condition = f"{day_offset} BETWEEN v.first_day AND LEAST(v.last_day, p.observed_days)"
+    condition = (
+        f"{day_offset} BETWEEN GREATEST(v.first_day, p.first_observed_day) "
+        "AND LEAST(v.last_day, p.observed_days)"
+    )
     if isinstance(definition, LastValue):
         # The value is NULL if the patient has numbers, but none in a listed unit and within the bounds.
         value = "CAST(r.value_as_number AS DOUBLE) * u.factor"
+        times = [
+            f"r.{definition.domain}_datetime",
+            *[_MEASUREMENT_TIME] * (definition.domain == "measurement"),
+        ]
+        time_order = ", ".join(f"{time} DESC NULLS LAST" for time in times)
         return f"""
             SELECT person_id, variable_index, value FROM (
               SELECT p.person_id, v.variable_index, {value} AS value, ROW_NUMBER() OVER (
                 PARTITION BY p.person_id, v.variable_index
                 ORDER BY u.factor IS NULL NULLS LAST, r.{table.date_column} DESC NULLS LAST,
-                  r.{definition.domain}_datetime DESC NULLS LAST, {value} DESC NULLS LAST) AS record_number
+                  {time_order}, {value} DESC NULLS LAST) AS record_number
               FROM {source}
               LEFT JOIN listed_unit AS u ON u.variable_index = v.variable_index
                 AND u.unit_concept_id = COALESCE(r.unit_concept_id, 0)

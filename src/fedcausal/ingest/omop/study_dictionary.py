@@ -67,7 +67,8 @@ def check_study(study: Study, path: Path, dictionary: Dictionary) -> None:
     if dictionary.study_digest not in ("", own.study_digest):
         raise InputError(
             f"{path} is {describe_study_file(own.study_digest)}, but the dictionary requires "
-            f"{describe_study_file(dictionary.study_digest)}; ask the operator for that file"
+            f"{describe_study_file(dictionary.study_digest)}; ask the operator for that file. If this is it, "
+            "another release read it, so the operator runs `fedcausal cluster set-dictionary` with it"
         )
     for name in sorted(set(own.names).intersection(dictionary.names)):
         own_meaning, meaning = (
@@ -76,6 +77,18 @@ def check_study(study: Study, path: Path, dictionary: Dictionary) -> None:
         )
         if own_meaning != meaning:
             raise InputError(f"{path} gives {name!r} another type, time or horizon than the dictionary")
+    for annotation in dictionary.annotations:
+        definition, unit = study.variables.get(annotation.name), annotation.unit
+        if isinstance(definition, LastValue) and unit and _fold_unit(definition.unit) != _fold_unit(unit):
+            raise InputError(
+                f"{path} gives {annotation.name!r} the unit {definition.unit!r}, but the dictionary "
+                f"{unit!r}; change its unit and unit_factors"
+            )
+
+
+def _fold_unit(unit: str) -> str:
+    """UCUM writes a litre as l or L. The case of any other letter has a meaning."""
+    return "".join(unit.split()).replace("l", "L")
 
 
 def compute_tiers(study: Study) -> dict[str, int]:

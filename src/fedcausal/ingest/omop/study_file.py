@@ -15,7 +15,7 @@ from fedcausal.protocol.files import read_input
 
 STUDY_FILE_SUFFIX = ".toml"
 # Increment when the same file can give other values. Sites of different versions then have other digests.
-EXTRACTION_VERSION = 1
+EXTRACTION_VERSION = 2
 # A window that starts at -inf starts this many days before the index date.
 MAX_DAY_COUNT = 100_000
 # No extracted value depends on these, so they are not in the digest.

@@ -8,7 +8,7 @@ import re
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from types import ModuleType
 from typing import Any, Literal
@@ -17,6 +17,7 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.sources.column_types import convert_columns
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.protocol.errors import InputError
 
@@ -30,6 +31,8 @@ _POSTGRESQL_SESSION = (
     "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
     # SQLGlot's literals assume that a backslash is no escape.
     "SET standard_conforming_strings = on",
+    # The driver sends and reads UTF-8, whatever the database's encoding is.
+    "SET client_encoding = 'UTF8'",
 )
 # The planner takes a concept set for one row, and a cohort for a few. See journal/omop-extraction.md.
 _POSTGRESQL_SCAN_SETTINGS = (
@@ -48,10 +51,12 @@ class Database:
     # An ADBC cursor, or a DuckDB connection.
     cursor: Any
     error_type: type[Exception]
+    # Of a PostgreSQL session. Its queries and its results then agree on a timestamp's day.
+    time_zone: str | None = None
 
     @contextmanager
     def run_query(self, sql: str) -> Iterator[pa.RecordBatchReader]:
-        """A failure while the batches are read raises DataError too."""
+        """Yield batches with the types of `column_types`. A failure while they are read raises DataError."""
         try:
             if self.dialect == "duckdb":
                 if (relation := self.cursor.sql(sql)) is None:
@@ -61,7 +66,7 @@ class Database:
                 self.cursor.execute(sql)
                 reader = self.cursor.fetch_record_batch()
             with reader:
-                yield reader
+                yield convert_columns(reader, self.time_zone)
         except (self.error_type, pa.ArrowException, OSError) as error:
             raise DataError(f"the query failed: {error}") from error
 
@@ -118,7 +123,11 @@ def connect_database(url: str) -> Iterator[Database]:
         except driver.Error as error:
             cause = str(error).replace(url, "the URL")
             raise DataError(f"cannot connect to the database: {cause}") from None
-        yield Database(dialect, cursor, driver.Error)
+        database = Database(dialect, cursor, driver.Error)
+        if dialect == "postgres":
+            [(time_zone,)] = database.fetch_rows("SELECT current_setting('TimeZone')")
+            database = replace(database, time_zone=time_zone)
+        yield database
 
 
 def _open_postgresql(driver: ModuleType, url: str, stack: ExitStack) -> Any:

@@ -59,10 +59,6 @@ def _write_parquet(path: Path, batches: pa.RecordBatchReader) -> None:
     for name in batches.schema.names:
         if batches.schema.get_field_index(name) < 0:
             raise DataError(f"the query's result has several columns named {name!r}; rename all but one")
-    # PostgreSQL's driver returns a NUMERIC as text inside an extension type.
-    schema = pa.schema(
-        (field.name, getattr(field.type, "storage_type", field.type)) for field in batches.schema
-    )
-    with pq.ParquetWriter(path, schema, write_statistics=False) as writer:
+    with pq.ParquetWriter(path, batches.schema, write_statistics=False) as writer:
         for batch in batches:
-            writer.write_batch(batch.cast(schema), BLOCK_ROW_COUNT)
+            writer.write_batch(batch, BLOCK_ROW_COUNT)
