@@ -7,6 +7,7 @@ import numpy as np
 
 from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
+from fedcausal.discovery.skeleton.reversals import are_outcomes, is_due_to_censoring, list_reversed_keys
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester, TestSteps
 from fedcausal.independence.family.verdicts import Test, TestKey, choose_test, create_key
@@ -100,6 +101,7 @@ def select_parents(
 ) -> TestSteps[tuple[frozenset[int], list[Test]]]:
     """Select stepwise from `parents`. `regression_indices` has the regression that tests each variable."""
     summary, visited = tester.summary, set()
+    reversed_tests = {test.key.y: test for test in (yield list(list_reversed_keys(tester, child).values()))}
     while True:
         keys = [
             TestKey(x, child, (parents & tester.regressions[index].variables) - {x}, index)
@@ -109,10 +111,23 @@ def select_parents(
         if parents in visited:
             return parents, tests
         visited.add(parents)
+        # An outcome becomes a parent of another only once their reversed family has been answered.
+        refuted = {
+            x
+            for x, test in zip(sorted(regression_indices), tests, strict=True)
+            if are_outcomes(summary, x, child)
+            and (
+                x not in parents.union(reversed_tests)
+                or is_due_to_censoring(summary, test, reversed_tests.get(x))
+            )
+        }
+        if removed := refuted & parents - declared:
+            parents -= removed
+            continue
         added = [
             test
             for test in tests
-            if test.key.x not in parents
+            if test.key.x not in parents | refuted
             and test.verdict != Verdict.INDEPENDENT
             and (test.net_z > parameters.PARENT_Z or test.verdict == Verdict.DEPENDENT)
         ]

@@ -8,8 +8,11 @@ from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import Test, compute_notable_effect
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_shifts
+from fedcausal.independence.moment.surrogate import compute_shifts, measure_effect_norms
 from fedcausal.protocol.family_queries import MAX_TERM_COUNT
+
+# The effect that an omitted risk factor gives a cause of censoring, over its own squared effect.
+_FRAILTY_RATIO = 0.5
 
 
 def plan_regressions(
@@ -63,7 +66,11 @@ def plan_regressions(
 def _select_required(
     summary: Summary, child: int, given: frozenset[int], x: int, test: Test
 ) -> frozenset[int]:
-    biases = np.abs(compute_shifts(summary, x, child, given)) * (1 - summary.observed_shares[child])
+    biases = np.abs(compute_shifts(summary, x, child, given))
+    if summary.can_censor[x, child] and summary.is_event[child]:
+        # Without a risk factor the hazard falls over time, so the rate depends on the length of follow-up.
+        biases = biases + _FRAILTY_RATIO * measure_effect_norms(summary, child, given) ** 2
+    biases = biases * (1 - summary.observed_shares[child])
     variables = sorted(given, key=lambda variable: (biases[variable], variable))
     is_required = np.cumsum(biases[variables]) > parameters.MAX_IMPUTED_SHARE * max(
         abs(test.effect), 3 * min(test.error, 0.01)

@@ -12,7 +12,7 @@ import numpy as np
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
 from fedcausal.discovery.skeleton.product_screen import select_screened_products
-from fedcausal.discovery.skeleton.reversals import needs_reversal
+from fedcausal.discovery.skeleton.reversals import are_outcomes, needs_reversal
 from fedcausal.discovery.skeleton.term_budget import compute_term_budget, select_regressions
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.design import Regression
@@ -36,7 +36,7 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     challenges = {
         item: value for y in children if is_repair for item, value in _plan_challenges(evidence, y).items()
     }
-    challenges |= _plan_reversals(evidence) if is_repair else {}
+    challenges |= _plan_reversals(evidence, is_repair)
     selected = select_regressions(
         evidence.summary, challenges | regressions, compute_term_budget(evidence.summary, is_repair)
     )
@@ -141,10 +141,11 @@ def _plan_challenges(evidence: Evidence, y: int) -> dict[Regression, float]:
     }
 
 
-def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
+def _plan_reversals(evidence: Evidence, is_repair: bool) -> dict[Regression, float]:
     """Make the earlier variable of an edge the response, where only a response gets the right model.
 
-    A family is unbiased if the model of either end is right.
+    A family is unbiased if the model of either end is right. The first round reverses only an outcome that is
+    a parent of another, because the second must have the right parents.
     """
     summary, values = evidence.summary, dict[Regression, float]()
     for (x, y), test in evidence.tests.items():
@@ -152,9 +153,13 @@ def _plan_reversals(evidence: Evidence) -> dict[Regression, float]:
             test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
             and evidence.neighbourhoods.is_linked[x, y]
         )
+        if not is_repair:
+            is_open = x in evidence.parents[y] and are_outcomes(summary, x, y)
         if is_open and not evidence.knowledge.is_required[x, y] and needs_reversal(summary, test):
-            reverse = test._replace(key=TestKey(y, x, test.key.given), positions=(0, 0))
-            values |= dict.fromkeys(plan_regressions(summary, x, test.key.given | {y}, {y: reverse}), 1.0)
+            # A rate that lacks a cause of its own depends on the censoring.
+            given = test.key.given | evidence.parents[x] if are_outcomes(summary, x, y) else test.key.given
+            reverse = test._replace(key=TestKey(y, x, given), positions=(0, 0))
+            values |= dict.fromkeys(plan_regressions(summary, x, given | {y}, {y: reverse}), 1.0)
     return values
 
 

@@ -10,7 +10,7 @@ from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.profiles import LearnedShapes
 from fedcausal.numerics.linear_algebra import complete_basis, multiply, orthonormalize_rows
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels
+from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Spline
 from fedcausal.queries.follow_up import get_max_outcome
 from fedcausal.queries.marginal.answer import Marginal
 
@@ -40,6 +40,10 @@ class Basis(NamedTuple):
     outcome_mean: float = 0.0
     max_outcome: float = 0.0
 
+    @property
+    def shapes(self) -> tuple[Spline, ...]:
+        return tuple(item for item in self.features if isinstance(item, Spline))
+
 
 def build_basis(
     variable: Variable,
@@ -52,7 +56,7 @@ def build_basis(
     name, level_count = variable.name, len(variable.levels)
     if not level_count:
         score, *polynomials = (Curve(name, (0.0,) * slot + (1.0,)) for slot in range(CURVE_BASIS_SIZE))
-        shapes = learned.create_splines(name) if learned else []
+        shapes = learned.splines if learned else []
         return Basis((score, *shapes, *polynomials), 1 + len(shapes), TESTED_DEGREE + len(shapes), True)
     indicators = np.eye(level_count)
     if variable.type == "categorical" and level_count > 2:

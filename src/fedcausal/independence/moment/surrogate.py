@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from fedcausal.independence.family import parameters
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
@@ -143,11 +144,23 @@ def measure_effect_norms(summary: Summary, y: int, given: frozenset[int]) -> Flo
     return np.sqrt(np.add.reduceat(squares, summary.correlations.starts[:-1]))
 
 
+def measure_credible_shape(summary: Summary, x: int, y: int, given: frozenset[int]) -> float:
+    """Like `measure_shape_effect`, but return 0 unless the profiles show a notable effect beyond doubt."""
+    if not summary.has_shapes(x) and not summary.has_shapes(y):
+        return 0.0
+    effect, error = measure_shape_effect(summary, x, y, given)
+    return effect if effect > max(parameters.DEPENDENT_Z * error, summary.notable_effects[x, y]) else 0.0
+
+
 def measure_shape_effect(summary: Summary, x: int, y: int, given: frozenset[int]) -> tuple[float, float]:
     """Return the largest absolute partial correlation of a learned shape of one end with the other end, and
-    its error. One end must have shapes.
+    its error. One end must have shapes. What they leave of the sites' profiles counts as one more.
     """
     owner, other = (x, y) if summary.has_shapes(x) else (y, x)
     starts, _, errors = summary.correlations
     effects = compute_correlations(summary, owner, other, given)[1 : summary.bases[owner].main_count, 0]
-    return float(np.abs(effects).max()), float(errors[starts[owner] + 1, starts[other]])
+    effect = float(np.abs(effects).max())
+    if profiles := summary.profiles.get(owner):
+        residuals = profiles.fit_shapes(summary.bases[owner].shapes)
+        effect = max(effect, residuals.measure_pair(summary.correlations, owner, other, given)[1])
+    return effect, float(errors[starts[owner] + 1, starts[other]])
