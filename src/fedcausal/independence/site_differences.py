@@ -22,6 +22,7 @@ from fedcausal.queries.marginal.answer import (
     Marginal,
     decode_marginals,
     get_noise_scales,
+    has_tied_median,
 )
 
 NOTE_PREFIX = "Data check: "
@@ -43,6 +44,9 @@ _TIE_RATIO = 10.0
 _HEAP_SPANS = ((1, 3), (2, 4), (3, 5), (4, 6), (5, 7), (6, 8), (7, 9))
 # In distances from the reference's median to its outermost percentile.
 _HEAP_DISTANCE, _OUTLIER_DISTANCE = 1.15, 6.0
+# The quantiles of 1 in 64 narrow variables collapse at a rank noise of 0.02, and over half at 0.08.
+_MIN_COLLAPSED_RANK_NOISE = 0.015
+_MAX_TIED_INTEGER, _INTEGER_TOLERANCE = 1000.0, 0.005
 _STRETCH_RATIO = 2.5
 _MIN_PERMUTED_DISTANCE, _MAX_UNEXPLAINED_SHARE = 0.5, 0.35
 _MIN_COMMON_SHARE, _ABSENT_LEVEL_RATIO = 0.08, 5.0
@@ -87,6 +91,18 @@ class SiteMarginal:
         return any(
             _TIE_RATIO / 2 * gap <= max(gaps[max(index - 1, 0) : index + 2]) for index, gap in enumerate(gaps)
         )
+
+    @cached_property
+    def is_collapsed(self) -> bool:
+        """The noise may have narrowed the site's histograms to an arbitrary value, which then looks tied.
+
+        A tie at a small positive integer is real.
+        """
+        if self.marginal.variable.is_discrete or self.rank_noise < _MIN_COLLAPSED_RANK_NOISE:
+            return False
+        median = float(self.marginal.quantiles[MEDIAN_INDEX])
+        is_integer = 0.5 < median < _MAX_TIED_INTEGER and abs(median - round(median)) < _INTEGER_TOLERANCE
+        return has_tied_median(self.marginal.quantiles) and not is_integer
 
     @cached_property
     def shares(self) -> list[float]:

@@ -1,0 +1,32 @@
+"""At sites of about a thousand records, the noise can collapse a variable's quantiles to one value."""
+
+import numpy as np
+import pytest
+
+from fedcausal.simulation.reference import PooledSites, run_reference
+from testbed.accuracy_harness import Case, build_study
+
+ROW_COUNTS, PAIR_COUNT = (10_000, 10_000, *range(1000, 1400, 50)), 20
+MEAN, DEVIATION = 60, 12
+
+
+def generate_columns(rng, row_count, site_index):
+    columns = {"female": rng.random(row_count) < 0.5}
+    for index in range(PAIR_COUNT):
+        cause, error = rng.normal(size=(2, row_count))
+        values = {"cause": cause, "effect": (cause + error) / np.sqrt(2)}
+        columns |= {f"{name}{index:02}": MEAN + DEVIATION * item for name, item in values.items()}
+    return columns
+
+
+@pytest.fixture(scope="module")
+def sites():
+    return PooledSites(*build_study(Case(generate_columns, ""), ROW_COUNTS, 1), 1, thread_count=1)
+
+
+def test_small_sites_do_not_shrink_the_strength_of_an_edge(sites):
+    edges = [edge for edge in run_reference(sites).graph.edges if edge.source[-2:] == edge.target[-2:]]
+
+    assert len(edges) == PAIR_COUNT
+    tests = [edge.weakest_test for edge in edges]
+    assert [test for test in tests if not test.effect_lower < np.sqrt(0.5) < test.effect_upper] == []
