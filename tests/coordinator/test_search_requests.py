@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
+from fedcausal.api.population_endpoints import DEFINE_POPULATION, PopulationRequest
 from fedcausal.api.site_messages import STUDY_PATH
 from fedcausal.coordinator.http import admin_routes
 from fedcausal.protocol.dictionary import Derivation, Tier, build_dictionary
@@ -180,6 +181,21 @@ def test_dictionary_that_would_fail_a_schedule_is_refused(cluster):
         api.SET_DICTIONARY.call(cluster.admin, build_dictionary(DICTIONARY.variables[:-1]))
     finally:
         api.DELETE_SCHEDULE.call(cluster.analyst, name="tiers")
+        api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+
+
+def test_dictionary_that_would_fail_a_populations_schedule_is_refused(cluster):
+    variable = next(item for item in DICTIONARY.variables if item.is_discrete)
+    request = PopulationRequest(f"{variable.name} = {variable.levels[0]}")
+    DEFINE_POPULATION.call(cluster.analyst, request, name="subgroup")
+    settings = SearchSettings(kind="exploratory", population="subgroup")
+    api.SET_SCHEDULE.call(cluster.analyst, api.ScheduleRequest("02:00", settings), name="subgroup")
+    try:
+        others = build_dictionary(item for item in DICTIONARY.variables if item != variable)
+        with pytest.raises(InputError, match=f"schedule 'subgroup' would fail.*{variable.name}"):
+            api.SET_DICTIONARY.call(cluster.admin, others)
+    finally:
+        api.DELETE_SCHEDULE.call(cluster.analyst, name="subgroup")
         api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
 
 

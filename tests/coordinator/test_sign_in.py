@@ -3,14 +3,17 @@
 import asyncio
 import time
 
+import httpx
 import pytest
 from joserfc import jwt
 from joserfc.jwk import ECKey, KeySet, OctKey
+from joserfc.jws import JWSRegistry
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.api.sign_in import ProviderMetadata, SignInProvider, SignInSettings
+from fedcausal.api.sign_in import ProviderMetadata, SessionRequest, SignInProvider, SignInSettings
 from fedcausal.api.study_endpoints import CREATE_STUDY
+from fedcausal.coordinator import openid_connect
 from fedcausal.coordinator.http.authentication import UnauthenticatedError, authenticate_caller
 from fedcausal.coordinator.openid_connect import ProviderUser, discover_provider, validate_id_token
 from fedcausal.coordinator.state.commands.sessions import MAX_SESSION_COUNT, SetSignInProvider, StartSession
@@ -28,13 +31,13 @@ PROVIDER = SignInProvider(SETTINGS, ProviderMetadata(ISSUER, ISSUER, ISSUER, ISS
 KEY = ECKey.generate_key("P-256")
 
 
-def validate_claims(key=KEY, algorithm="ES256", **changes):
+def validate_claims(key=KEY, algorithm="ES256", header=None, **changes):
     now = int(time.time())
     claims = {"iss": ISSUER, "aud": "fedcausal", "sub": "17", "nonce": "n", "iat": now, "exp": now + 60}
     claims |= {"email": "alice@example.org", "groups": ["staff", "epidemiology"], **changes}
-    id_token = jwt.encode(
-        {"alg": algorithm}, {name: item for name, item in claims.items() if item is not None}, key
-    )
+    header, registry = {"alg": algorithm, **(header or {})}, JWSRegistry(strict_check_header=False)
+    claims = {name: item for name, item in claims.items() if item is not None}
+    id_token = jwt.encode(header, claims, key, registry=registry)
     return validate_id_token(SETTINGS, id_token, KeySet([KEY]).as_dict(private=False), "n")
 
 
@@ -76,6 +79,27 @@ def test_invalid_id_token_is_refused(changes):
 def test_issuer_without_tls_is_refused_before_any_request(issuer):
     with pytest.raises(InputError, match="must start with https://"):
         asyncio.run(discover_provider(replace(SETTINGS, issuer=issuer)))
+
+
+def test_private_header_parameter_of_an_id_token_is_ignored():
+    assert validate_claims(header={"client_id": "fedcausal"}) == validate_claims()
+
+
+@pytest.mark.parametrize("client_secret", ["", "secret"])
+def test_token_request_names_the_client_once(monkeypatch, client_secret):
+    requests = []
+
+    def refuse_request(request):
+        requests.append(request)
+        return httpx.Response(400)
+
+    client = httpx.AsyncClient(transport=httpx.MockTransport(refuse_request))
+    monkeypatch.setattr(openid_connect, "_create_client", lambda settings: client)
+    provider = replace(PROVIDER, settings=replace(SETTINGS, client_secret=client_secret))
+    with pytest.raises(InputError, match="status 400"):
+        asyncio.run(openid_connect.redeem_code(provider, SessionRequest("code", "v" * 43, ISSUER), "n"))
+    [request] = requests
+    assert ("Authorization" in request.headers) == bool(client_secret) != (b"client_id" in request.content)
 
 
 def test_session_expires():

@@ -12,7 +12,7 @@ from fedcausal.coordinator.state.machine import (
     encode_state,
 )
 from fedcausal.coordinator.state.restoration import mark_restored
-from fedcausal.coordinator.state.schedules import find_last_occurrence
+from fedcausal.coordinator.state.schedules import choose_search_id, find_last_occurrence
 from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.storage import packing
 from fedcausal.protocol.errors import InputError
@@ -260,6 +260,16 @@ def test_restore_retires_the_ids_of_scheduled_searches_that_fell_due_after_the_b
         with pytest.raises(InputError, match="in use before a restore"):
             replica.commit(searches.SubmitSearch(search_id, SearchSettings(), "analyst"))
     replica.commit(searches.SubmitSearch(search_ids[2], SearchSettings(), "analyst"))
+
+
+def test_search_that_fell_due_before_a_restore_is_submitted_late_under_a_new_id():
+    replica = Replica()
+    replica.commit(searches.SetSchedule("nightly", Schedule("02:00")))
+    mark_restored(replica.state, now := replica.time + 1.5 * DAY)
+    due = find_last_occurrence("02:00", now)
+    search_id = choose_search_id(replica.state, "nightly", due)
+    replica.commit(searches.SubmitScheduledSearch("nightly", search_id, due.timestamp()))
+    assert list(replica.state.searches) == [f"nightly-{due.date()}-0200"]
 
 
 def test_repeated_schedule_does_not_keep_the_settings_of_a_cancelled_search():

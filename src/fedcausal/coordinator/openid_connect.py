@@ -10,6 +10,7 @@ import msgspec
 from joserfc import jwt
 from joserfc.errors import JoseError
 from joserfc.jwk import KeySet
+from joserfc.jws import JWSRegistry
 
 from fedcausal.api.sign_in import (
     USER_PREFIX,
@@ -61,16 +62,15 @@ async def discover_provider(settings: SignInSettings) -> SignInProvider:
 async def redeem_code(provider: SignInProvider, request: SessionRequest, nonce: str) -> ProviderUser:
     """The keys are fetched for each sign-in, so a rotation or a revocation of one takes effect at once."""
     settings, metadata = provider.settings, provider.metadata
-    form = {
-        "grant_type": "authorization_code",
-        "client_id": settings.client_id,
-        **msgspec.structs.asdict(request),
-    }
+    form = {"grant_type": "authorization_code", **msgspec.structs.asdict(request)}
     credentials = None
     if settings.client_secret and "client_secret_basic" in metadata.token_endpoint_auth_methods_supported:
         credentials = quote_plus(settings.client_id), quote_plus(settings.client_secret)
     elif settings.client_secret:
         form["client_secret"] = settings.client_secret
+    if credentials is None:
+        # Beside a Basic header, some providers refuse it as a second credential.
+        form["client_id"] = settings.client_id
     async with await asyncio.to_thread(_create_client, settings) as client:
         tokens = await _fetch_document(
             client, _TokenResponse, "POST", metadata.token_endpoint, data=form, auth=credentials
@@ -92,7 +92,9 @@ def validate_id_token(settings: SignInSettings, id_token: str, keys: Any, nonce:
         iat={"essential": True},
     )
     try:
-        claims = jwt.decode(id_token, KeySet.import_key_set(keys), _ALGORITHMS).claims
+        # RFC 7515, section 4: an unknown header parameter is ignored, unless `crit` lists it.
+        header_registry = JWSRegistry(algorithms=_ALGORITHMS, strict_check_header=False)
+        claims = jwt.decode(id_token, KeySet.import_key_set(keys), registry=header_registry).claims
         registry.validate(claims)
     except (JoseError, ValueError, KeyError, TypeError) as error:
         raise AuthorizationError(f"the provider's ID token is invalid: {error}") from error

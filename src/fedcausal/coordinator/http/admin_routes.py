@@ -15,6 +15,7 @@ from fedcausal.coordinator.state.commands import administration as commands
 from fedcausal.coordinator.state.log_history import describe_loss, describe_rollback
 from fedcausal.coordinator.state.official_settings import list_restorable_settings
 from fedcausal.coordinator.state.records import STATE_FORMAT_VERSION, State
+from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.state.write_order import check_not_refused
 from fedcausal.coordinator.storage.backup import encode_backup_state
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING
@@ -228,24 +229,26 @@ async def set_dictionary(context: Context, dictionary: Dictionary) -> None:
         if not context.is_applied:
             current = await context.node.store.read_dictionary(context.state.dictionary_digest)
             settings = {name: entry.schedule.settings for name, entry in context.state.schedules.items()}
-            await asyncio.to_thread(_check_schedules, settings, current, dictionary)
+            await asyncio.to_thread(_check_schedules, context.node.store, settings, current, dictionary)
             for fallback in list_restorable_settings(context.state):
                 restored = {name: fallback for name, item in settings.items() if item.kind == "official"}
-                await asyncio.to_thread(_check_schedules, restored, current, dictionary)
+                await asyncio.to_thread(_check_schedules, context.node.store, restored, current, dictionary)
         context.audit.detail = f"digest={compute_digest(content)}"
         await context.commit(commands.SetDictionary(compute_digest(content)), content)
     _log_action(context, "dictionary replaced")
 
 
-def _check_schedules(schedules: dict[str, SearchSettings], current: Dictionary, new: Dictionary) -> None:
+def _check_schedules(
+    store: Store, schedules: dict[str, SearchSettings], current: Dictionary, new: Dictionary
+) -> None:
     """Raise InputError if a schedule's searches can run with `current`, but not with `new`."""
     for name, settings in schedules.items():
         try:
-            check_settings(settings, current)
+            check_settings(settings, store.restrict_dictionary(current, settings.population_name))
         except InputError:
             continue
         try:
-            check_settings(settings, new)
+            check_settings(settings, store.restrict_dictionary(new, settings.population_name))
         except InputError as error:
             raise InputError(
                 f"every search of schedule {name!r} would fail: {error}. The dictionary was not changed; "

@@ -55,7 +55,9 @@ def _distrust_study(state: State) -> None:
         while due.timestamp() > schedule.handled_until:
             state.retired_search_ids.append(choose_search_id(state, name, due))
             due -= datetime.timedelta(days=1)
-        schedule.handled_until = max(schedule.handled_until, state.clock)
+        # Since format 11 the leader submits the last of them late, under another id.
+        if state.format_version < 11:
+            schedule.handled_until = max(schedule.handled_until, state.clock)
 
 
 def install_admin(state: State, name: str, token_hash: str) -> None:
