@@ -150,6 +150,12 @@ def test_lost_records_return_from_the_saved_export_or_the_database(site, freeze_
     assert site.directory.open_cohort(recovered).row_count == 6000
 
 
+def test_saved_export_replaces_no_mapping_file(freeze_study, tmp_path):
+    (path := tmp_path / "north.mapping.toml").write_text(text := "variables.age.scale = 2\n")
+    assert_refused(freeze_study("--save-export", tmp_path / "north.parquet"), "belongs to another export")
+    assert path.read_text() == text and not (tmp_path / "north.parquet").exists()
+
+
 def test_printed_sql_runs_and_needs_no_site(create_database, study_path):
     url = create_database(generate_tables(50))
     result = run_command("site", "snapshot", "absent", study_path, "--omop", url, "--print-sql")

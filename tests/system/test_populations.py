@@ -1,8 +1,13 @@
 """Populations on a replica and three sites that run as processes, through the users' commands."""
 
+import base64
 import contextlib
+import gzip
 import json
+import re
+import zipfile
 
+import httpx
 import pandas as pd
 import pytest
 
@@ -12,6 +17,7 @@ from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph
 from fedcausal.simulation.local_study import open_study
 from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.transport.credentials import create_client_context
 from testbed.coordinator_cluster import wait_until
 from tests.support import drug_study
 from tests.support.deployment import Deployment
@@ -161,6 +167,47 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     assert "no site of the last graph still consents" in run_analyst_command(
         deployment, *submit, "--stored-only", exit_code=6
     )
+
+
+def test_no_output_has_a_populations_count_at_a_site_that_withholds_its_evidence(deployment, tmp_path):
+    """With the site's size, the count gives a prevalence."""
+    client, site = deployment.create_client(), deployment.cluster.sites["site0"]
+    client.define_population("non_diabetics", "diabetes != 1")
+    approve_sites(deployment, "--population", "non_diabetics")
+    published = client.run_search(search_id="counted", population="non_diabetics")
+    hidden, shown = (item.noisy_record_count for item in published.document.site_records)
+    run_fedcausal("site", "approve", site.directory, "--yes", "--no-evidence")
+    try:
+        wait_until(lambda: not client.get_graph("counted").document.site_records[0].noisy_record_count)
+        client.download_results("counted", tmp_path)
+        with zipfile.ZipFile(tmp_path / "evidence.zip") as bundle:
+            outputs = {name: bundle.read(name) for name in ("graph.json", "roster.json")}
+        [data] = re.findall(r'id="report-data"[^>]*>([^<]*)', (tmp_path / "report.html").read_text())
+        outputs["report"] = gzip.decompress(base64.b64decode(data))
+        credential = deployment.cluster.read_credential()
+        context, headers = (
+            create_client_context(credential.authority_pem),
+            {"Authorization": f"Bearer {credential.token}"},
+        )
+        paths = [
+            "populations",
+            "populations/non_diabetics",
+            f"rosters/{published.document.roster_version}",
+            *(f"graphs/counted{name}" for name in ("", "/roster", "/view")),
+        ]
+        with httpx.Client(verify=context, headers=headers, trust_env=False, timeout=300) as http:
+            outputs |= {
+                path: http.get(f"{credential.urls[0]}/v1/{path}").raise_for_status().content for path in paths
+            }
+        for name, content in outputs.items():
+            numbers = {
+                int(item.replace(b",", b""))
+                for item in re.findall(rb"(?<![\w.])\d+(?:,\d{3})*(?![\w.])", content)
+            }
+            assert (hidden in numbers, shown in numbers) == (False, True), name
+        run_fedcausal("verify", tmp_path, exit_code=7)
+    finally:
+        run_fedcausal("site", "approve", site.directory, "--yes", "--evidence")
 
 
 def test_run_in_a_population_equals_the_reference(study_directory, tmp_path):

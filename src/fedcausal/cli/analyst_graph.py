@@ -69,7 +69,8 @@ def show_graph(
     )
     for records in document.site_records or ():
         waiting = describe_waiting(records.waiting)
-        text = f"Site {records.name}: about {records.noisy_record_count:,} records"
+        count = records.noisy_record_count
+        text = f"Site {records.name}: " + (f"about {count:,} records" if count else "its count is withheld")
         print_line(f"{text}. Waiting: {waiting}" if waiting else text, style="dim")
     for site in document.excluded_sites:
         print_line(f"Excluded: {site.name} ({site.reason}) {site.detail}", style="yellow")

@@ -156,7 +156,7 @@ def open_omop_source(
     options: SourceOptions, dictionary: "Dictionary", mapping_path: Path | None
 ) -> tuple["MappedSource", Path | None]:
     """Also return the mapping file with which a recovery can read the saved export."""
-    from fedcausal.ingest.mapping.mapping_file import get_mapping_path
+    from fedcausal.ingest.mapping.mapping_file import get_mapping_path, read_mapping
     from fedcausal.ingest.omop.extract import extract_study
     from fedcausal.ingest.omop.study_dictionary import PATIENT_ID_COLUMN, check_study
     from fedcausal.ingest.omop.study_file import read_study
@@ -173,12 +173,21 @@ def open_omop_source(
     if mapping_path is None and get_mapping_path(options.data).exists():
         mapping_path = get_mapping_path(options.data)
     mapping = _read_omop_mapping(mapping_path, dictionary)
+    saved_path = get_mapping_path(options.export_path) if options.export_path else None
+    if saved_path and saved_path.exists() and read_mapping(saved_path, dictionary) != mapping:
+        raise InputError(
+            f"{saved_path} belongs to another export, and would apply to {options.export_path}; "
+            "give --save-export another name"
+        )
     with connect_database(options.omop.url) as database:
         locations = options.omop.build_locations()
         export = extract_study(database, study, options.data, locations, cutoff_date, options.export_path)
-    if options.export_path and not mapping_path:
-        mapping_path = get_mapping_path(options.export_path)
-        write_atomically(mapping_path, f'patient_id = "{PATIENT_ID_COLUMN}"\n'.encode())
+    if saved_path and not saved_path.exists():
+        content = (
+            mapping_path.read_bytes() if mapping_path else f'patient_id = "{PATIENT_ID_COLUMN}"\n'.encode()
+        )
+        write_atomically(saved_path, content)
+    mapping_path = mapping_path or saved_path
     assert export.source.provenance.extraction
     print_line(f"Extracted with {describe_extraction(export.source.provenance.extraction)}.", stderr=True)
     for warning in export.warnings:

@@ -1,16 +1,16 @@
 """Marks a read with the sites whose stewards withhold their evidence, so that the worker conceals them."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.official_settings import find_first_official_thresholds
 from fedcausal.coordinator.state.store import Store
 from fedcausal.coordinator.workers.messages import GraphReference, RosterView
-from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, is_standard
+from fedcausal.evidence.concealment import STANDARD_THRESHOLDS_TEXT, Concealment, is_standard
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import TEST_CODE_VERSION
+from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import SearchSettings
 
 
@@ -38,6 +38,11 @@ async def list_withheld_sites(store: Store, site_names: Iterable[str]) -> tuple[
 async def conceal_roster(store: Store, roster_version: str, view: RosterView) -> RosterView:
     names = store.state.get_roster(roster_version).list_evidence_sites()
     return replace(view, withheld_sites=await list_withheld_sites(store, names))
+
+
+async def read_concealed_roster(store: Store, roster_version: str, withheld_sites: Collection[str]) -> Roster:
+    roster = await store.read_roster(roster_version)
+    return Concealment(roster, withheld_sites).conceal_roster(roster)
 
 
 async def conceal_graph(store: Store, graph: GraphReference) -> GraphReference:

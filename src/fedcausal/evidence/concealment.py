@@ -5,6 +5,8 @@ rule is by pair. If a withheld site holds both variables, only the pair's verdic
 
 The tests of other pairs read the summary that is pooled over all sites. So a moment test is also concealed if
 the site holds any two of its variables, and every family test is. A separation's bound is rounded up.
+
+A site's size is public. Its size in a population gives a prevalence, so that count is set to 0.
 """
 
 from collections.abc import Collection
@@ -16,13 +18,22 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedcausal.independence.site_differences import NOTE_PREFIX
-from fedcausal.protocol.graph_document import Edge, GraphDocument, Separation, TestKey, TestSummary
+from fedcausal.protocol.graph_document import (
+    Edge,
+    GraphDocument,
+    Separation,
+    SiteRecords,
+    TestKey,
+    TestSummary,
+)
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.tester import Method, TestBatch
 
 CONCEALED_FLAG = "concealed"
 _FLAGS_ABOUT_SITES = ("heterogeneous", "site_specific")
+# The note has the sum of all sites' record counts.
+_SAMPLE_NOTE_PREFIX = "The regressions of the query plan use about"
 _STATISTICS = ("effect", "effect_lower", "effect_upper", "log_p", "record_count", "heterogeneity")
 
 # A concealed pair has verdicts under these thresholds only. Under any, a bisection would find its statistic.
@@ -43,6 +54,7 @@ class Concealment:
     def __init__(self, roster: Roster | None = None, withheld_sites: Collection[str] = ()) -> None:
         sites = [site for site in roster.sites if site.name in withheld_sites] if roster else []
         self.withheld_sites = tuple(site.name for site in sites)
+        self._uncounted_sites = frozenset(withheld_sites if roster and roster.dictionary.population else ())
         self._is_pooled = bool(roster and sites and roster.test_code_version >= _FIRST_POOLED_VERSION)
         # For each variable of the dictionary, in order: the bitset of the withheld sites that hold it.
         self._holders = dict.fromkeys(roster.dictionary.names if roster else (), 0)
@@ -78,19 +90,32 @@ class Concealment:
             test = replace(test, verdict="concealed", flags=())
         return replace(test, flags=_conceal_flags(test.flags), **dict.fromkeys(_STATISTICS))
 
+    def conceal_roster(self, roster: Roster) -> Roster:
+        return roster.remove_record_counts(self._uncounted_sites) if self._uncounted_sites else roster
+
     def conceal_graph(self, graph: GraphDocument) -> GraphDocument:
         if not self.withheld_sites:
             return graph
+        # A note of the data check compares one site's values with the other sites'.
+        prefixes = (NOTE_PREFIX, _SAMPLE_NOTE_PREFIX) if self._uncounted_sites else (NOTE_PREFIX,)
         return replace(
-            graph,
+            self.conceal_record_counts(graph),
             edges=tuple(map(self.conceal_finding, graph.edges)),
             separated=tuple(map(self.conceal_finding, graph.separated)),
-            # Each compares one site's values with the other sites'.
-            notes=tuple(note for note in graph.notes if not note.startswith(NOTE_PREFIX)),
+            notes=tuple(note for note in graph.notes if not note.startswith(prefixes)),
             consistent_graphs=tuple(
                 tuple(map(self.conceal_finding, part)) for part in graph.consistent_graphs
             ),
         )
+
+    def conceal_record_counts(self, graph: GraphDocument) -> GraphDocument:
+        if not (self._uncounted_sites and graph.site_records):
+            return graph
+        site_records = (
+            SiteRecords(site.name, 0, site.waiting) if site.name in self._uncounted_sites else site
+            for site in graph.site_records
+        )
+        return replace(graph, site_records=tuple(site_records))
 
     def conceal_finding(self, finding: FindingT) -> FindingT:
         if isinstance(finding, Separation):

@@ -105,6 +105,11 @@ def describe_waiting(waiting: WaitingRecords) -> str:
     return "; ".join(parts)
 
 
+def format_record_count(count: int) -> str:
+    """A site that answers has over 0 records, so 0 stands for a concealed count."""
+    return f"{count:,}" if count else "withheld"
+
+
 def describe_samples(sites: Iterable[SiteRecords]) -> str:
     """Return which of `sites` answered the query plan's regressions from a sample, or "" if none did."""
     parts = [

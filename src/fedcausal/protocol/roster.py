@@ -1,12 +1,13 @@
 """Rosters: the immutable inputs that every test of a graph is computed from."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from datetime import date
 from functools import cached_property
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import UNSET, Meta, UnsetType
+from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import MAX_VARIABLE_COUNT, Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
@@ -135,8 +136,39 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
 
     @cached_property
     def version(self) -> str:
-        """A hash of the content: the same sites, snapshots and plans always give the same version."""
-        return compute_digest(encode_canonical(self))[:32]
+        """A hash of the content: the same sites, snapshots and plans always give the same version.
+
+        A population's record counts follow from its cohort ids. They are left out, because a search over the
+        hashes would find one that is concealed.
+        """
+        roster = self
+        if self.dictionary.population and self.test_code_version >= 11:
+            roster = self.remove_record_counts(
+                {*self.list_plan_contributors(), *(s.name for s in self.sites)}
+            )
+        return compute_digest(encode_canonical(roster))[:32]
+
+    def remove_record_counts(self, site_names: Collection[str]) -> "Roster":
+        """Give each cohort of `site_names` the count 0, also among the plans' sources."""
+
+        def convert_sites(sites: tuple[RosterSite, ...]) -> tuple[RosterSite, ...]:
+            return tuple(
+                replace(site, cohorts=tuple(replace(item, noisy_record_count=0) for item in site.cohorts))
+                if site.name in site_names
+                else site
+                for site in sites
+            )
+
+        def convert_plan(plan: Plan) -> Plan:
+            rounds = tuple(replace(item, sources=convert_sites(item.sources)) for item in plan.rounds)
+            return replace(plan, base=plan.base and convert_plan(plan.base), rounds=rounds)
+
+        return replace(
+            self,
+            sites=convert_sites(self.sites),
+            plan=self.plan and convert_plan(self.plan),
+            earlier_plans=tuple(map(convert_plan, self.earlier_plans)),
+        )
 
     @cached_property
     def plan_rounds(self) -> dict[str, PlanRound]:

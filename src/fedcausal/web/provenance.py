@@ -5,7 +5,7 @@ import datetime
 import msgspec
 
 from fedcausal.evidence.noise_free import is_noise_free
-from fedcausal.evidence.wording import describe_samples, describe_waiting
+from fedcausal.evidence.wording import describe_samples, describe_waiting, format_record_count
 from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.extraction import describe_extraction
 from fedcausal.protocol.graph_document import GraphDocument
@@ -112,14 +112,14 @@ def describe_settings(settings: SearchSettings) -> str:
 
 
 def create_roster(provenance: Provenance) -> Html:
-    max_count = str(max((site.noisy_record_count for site in provenance.sites), default=1))
+    max_count = str(max([1, *(site.noisy_record_count for site in provenance.sites)]))
     rows: list[list[Content]] = [
         [create_name(site.name), create_badge(f"excluded: {site.reason}", "paused"), site.detail, "", "", ""]
         for site in provenance.excluded_sites
     ]
     for site in provenance.sites:
         bar = create_element("progress", max=max_count, value=str(site.noisy_record_count))
-        cells = (bar, f"{site.noisy_record_count:,}"), site.waiting, str(site.variable_count)
+        cells = (bar, format_record_count(site.noisy_record_count)), site.waiting, str(site.variable_count)
         rows.append(
             [create_name(site.name), create_badge("included", "published"), *cells, str(site.cohort_count)]
         )

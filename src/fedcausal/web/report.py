@@ -82,7 +82,8 @@ def render_report(
 
     `explanations` must conceal them too. They are computed here if there are none.
     """
-    graph = Concealment(roster, withheld_sites).conceal_graph(graph)
+    concealment = Concealment(roster, withheld_sites)
+    graph, shown_roster = concealment.conceal_graph(graph), concealment.conceal_roster(roster)
     explainer = create_explainer(graph, inspector, withheld_sites, roster, fits, explanations)
     pairs = (
         explanations or compute_explanations(graph, roster, inspector, withheld_sites, process_count)
@@ -96,14 +97,14 @@ def render_report(
         else pair
         for pair in pairs
     ]
-    render_block = partial(_render_block, build_provenance(graph, roster, publication))
+    render_block = partial(_render_block, build_provenance(graph, shown_roster, publication))
     blocks = [
         pairs[start : start + _DOSSIERS_PER_BLOCK] for start in range(0, len(pairs), _DOSSIERS_PER_BLOCK)
     ]
     with ForkedMap(
         render_block, blocks, min(process_count, len(blocks) // _MIN_BLOCKS_PER_PROCESS)
     ) as rendering:
-        view = build_graph_view(graph, roster, publication)
+        view = build_graph_view(graph, shown_roster, publication)
         data = _ReportData(
             view=view,
             provenance_html=str(create_provenance_sections(view)),

@@ -10,7 +10,7 @@ from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
 from fedcausal.api import graph_parts
-from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.consent import conceal_graph, read_concealed_roster
 from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
 from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
 from fedcausal.coordinator.workers import messages
@@ -48,7 +48,8 @@ async def list_separations(context: Context, request: graph_parts.SeparationRequ
 @router.serve(api.GET_GRAPH_ROSTER, Consistency.PREFER_QUORUM)
 async def get_graph_roster(context: Context) -> Roster:
     _require_search_id(context)
-    return await context.node.store.read_roster((await resolve_graph(context)).roster_version)
+    graph = await resolve_graph(context)
+    return await read_concealed_roster(context.node.store, graph.roster_version, graph.roster.withheld_sites)
 
 
 @router.serve(endpoints.DESCRIBE_VARIABLES, Consistency.QUORUM)

@@ -1,6 +1,7 @@
 """The endpoints for populations."""
 
 from fedcausal.api import population_endpoints as api
+from fedcausal.coordinator.consent import list_withheld_sites
 from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.sites.exclusions import find_population_exclusion
 from fedcausal.coordinator.state.commands.populations import DefinePopulation
@@ -45,9 +46,11 @@ async def _describe_site(context: Context, name: str, population_name: str) -> a
     offer = await context.node.store.read_offer(site.offer.digest)
     exclusion = find_population_exclusion(context.state, name, offer, population_name)
     cohorts = offer.select_population(population_name).cohorts
+    record_count = sum(site.cohorts[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts)
+    is_withheld = await list_withheld_sites(context.node.store, [name])
     return api.PopulationSite(
         name,
         exclusion.detail if exclusion else "",
         max((cohort.noise_plan.search_rho for cohort in cohorts), default=None),
-        sum(site.cohorts[cohort.cohort_id].noisy_record_count or 0 for cohort in cohorts) or None,
+        None if is_withheld else record_count or None,
     )

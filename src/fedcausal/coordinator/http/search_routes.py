@@ -11,7 +11,7 @@ from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import LedgerPage, Offer
-from fedcausal.coordinator.consent import check_thresholds
+from fedcausal.coordinator.consent import check_thresholds, list_withheld_sites, read_concealed_roster
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
 from fedcausal.coordinator.http.routing import build_json_response
@@ -182,7 +182,9 @@ async def delete_schedule(context: Context) -> None:
 
 @router.serve(api.GET_ROSTER, Consistency.QUORUM)
 async def get_roster(context: Context) -> Roster:
-    return await context.node.store.read_roster(context.path["roster_version"])
+    store, version = context.node.store, context.path["roster_version"]
+    withheld_sites = await list_withheld_sites(store, store.state.get_roster(version).list_evidence_sites())
+    return await read_concealed_roster(store, version, withheld_sites)
 
 
 @router.serve(api.LIST_TESTS, Consistency.QUORUM)

@@ -46,8 +46,10 @@ def find_quorum_failure(
     total_count = sum(counts.values())
     allowance = min(_NOISE_ALLOWANCE * math.sqrt(len(counts)), _MAX_NOISE_ALLOWANCE_FRACTION * total_count)
     if kept_count + allowance < settings.quorum.record_fraction * total_count:
+        # In a population, the share would give the count of a site that withholds its evidence.
+        share = "too few" if settings.population_name else f"{kept_count / total_count:.1%}"
         return (
-            f"the available sites hold {kept_count / total_count:.1%} of the records; "
+            f"the available sites hold {share} of the records; "
             f"the quorum is {settings.quorum.record_fraction:.1%}"
         )
 

@@ -161,7 +161,7 @@ class TaskRunner:
                 return msgspec.json.encode(ExportResponse(*export))
             case messages.CompareGraphs(base, graph):
                 graphs = self._read_graph(base.digest), self._read_graph(graph.digest)
-                rosters = self._read_roster(base.roster), self._read_roster(graph.roster)
+                rosters = self._conceal_roster(base.roster), self._conceal_roster(graph.roster)
                 return msgspec.json.encode(compare_graphs(*graphs, *rosters))
             case messages.WriteBundle():
                 return msgspec.json.encode(self._write_bundle(task))
@@ -255,7 +255,7 @@ class TaskRunner:
         publication = Publication(reference.search_id, reference.published_at, reference.possibly_not_latest)
         if task.presentation == "view":
             return msgspec.json.encode(
-                build_graph_view(graph, self._read_roster(reference.roster), publication)
+                build_graph_view(graph, self._conceal_roster(reference.roster), publication)
             )
         inspector = self._get_graph_inspector(reference)
         if task.presentation == "stability":
@@ -340,6 +340,9 @@ class TaskRunner:
     def _load_graph(self, digest: str) -> GraphDocument:
         return decode_graph(unpack_document(self._channel.read_segment(digest)))
 
+    def _conceal_roster(self, view: messages.RosterView) -> Roster:
+        return self._get_concealment(view).conceal_roster(self._read_roster(view))
+
     def _conceal_graph(self, graph: messages.GraphReference) -> GraphDocument:
         return self._get_concealment(graph.roster).conceal_graph(self._read_graph(graph.digest))
 
@@ -383,6 +386,7 @@ class TaskRunner:
         explanations_digest: str,
     ) -> PairExplainer:
         graph, fits = self._read_graph(graph_digest), self._read_fits(fit_digests)
+        graph = self._get_concealment(view).conceal_record_counts(graph)
         explanations = self._read_explanations(explanations_digest)
         return create_explainer(graph, inspector, view.withheld_sites, inspector.roster, fits, explanations)
 

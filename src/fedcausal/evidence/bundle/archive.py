@@ -176,8 +176,14 @@ def _write_last_members(
 
 def _generate_members(content: BundleContent) -> Iterator[tuple[str, bytes | memoryview]]:
     concealment = Concealment(content.roster, content.withheld_sites)
+    roster = concealment.conceal_roster(content.roster)
+    if roster.version != content.roster.version:
+        raise InputError(
+            f"the roster version of this graph covers a population's record counts at "
+            f"{join_some_names(content.withheld_sites)}, whose evidence is withheld; run the search again"
+        )
     yield GRAPH_NAME, encode_graph(concealment.conceal_graph(content.graph))
-    yield ROSTER_NAME, encode_canonical(content.roster)
+    yield ROSTER_NAME, encode_canonical(roster)
     yield SETTINGS_NAME, msgspec.json.format(msgspec.json.encode(content.graph.settings))
     yield KEYS_NAME, msgspec.json.format(msgspec.json.encode(sorted(content.keys)))
     answers: Iterable[SignedAnswer] = (a for a in content.answers if a.key.site not in content.withheld_sites)

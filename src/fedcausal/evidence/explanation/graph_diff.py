@@ -182,6 +182,8 @@ def _list_entries(dictionary: Dictionary) -> set[tuple[str, object]]:
 
 
 def _describe_snapshot_change(old: RosterSite, new: RosterSite) -> str:
+    if not (old.noisy_record_count and new.noisy_record_count):
+        return f"Site {new.name} has other records or another approval. Its count is withheld."
     # The first cohort identifies the snapshot.
     has_grown = old.cohorts[:1] == new.cohorts[:1] and old.noisy_record_count < new.noisy_record_count
     counts = f"about {old.noisy_record_count:,} records before, {new.noisy_record_count:,} now"

@@ -33,6 +33,7 @@ function listMostConnected(view) {
 export function createOverviewPanel(view, select) {
   const adjacentCount = view.edges.filter((edge) => edge.status === "adjacent").length;
   const recordCount = view.sites.reduce((sum, site) => sum + site.noisy_record_count, 0);
+  const isCountComplete = view.sites.every((site) => site.noisy_record_count > 0);
   return [
     createElement("h2", {}, "Causal graph"),
     createParagraph("Click an edge for its evidence, or a variable for its neighbourhood.", "muted"),
@@ -41,7 +42,7 @@ export function createOverviewPanel(view, select) {
       { class: "statistics" },
       createStatistic(formatCount(view.nodes.length), "variables"),
       createStatistic(formatCount(view.sites.length), "sites"),
-      createStatistic(formatCompactCount(recordCount), "records"),
+      createStatistic(formatCompactCount(recordCount), isCountComplete ? "records" : "records, and withheld ones"),
       createStatistic(formatCount(adjacentCount), "edges"),
       createStatistic(formatCount(view.edges.length - adjacentCount), "unresolved"),
       createStatistic(formatCount(view.never_observed_count), "never observed"),
