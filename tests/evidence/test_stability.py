@@ -2,9 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedcausal.discovery.pipeline import build_graph
 from fedcausal.evidence.explanation.explainer import PairExplainer
+from fedcausal.evidence.explanation.site_omission import find_adjacent_pairs
 from fedcausal.evidence.explanation.stability import assess_edges
+from fedcausal.independence.decided_tests import DecidedTests
+from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.graph_document import TestKey as Key
@@ -112,3 +117,29 @@ def test_search_is_repeated_without_the_only_site_of_a_variable(algorithm):
     entries = assess_edges(result.graph, result.inspector)
     assert {entry.test.x: entry.critical_sites for entry in entries} == {"x00": (), "x01": ("a",)}
     assert len(result.inspector.decided_tests) == decided_count
+
+
+def test_verdict_is_that_of_a_search_with_the_same_plan():
+    """Only the plan's regressions remove the product of two causes. A weak edge is near its threshold."""
+    generator, sites = np.random.default_rng(11), {}
+    for name in "abc":
+        first, second, *noises = generator.normal(size=(4, 100_000))
+        effects = {
+            f"effect{index}": first + second + first * second + item for index, item in enumerate(noises)
+        }
+        sites[name] = {
+            "first": first,
+            "second": second,
+            **effects,
+            **generate_pairs(generator, 100_000, WEAK_SLOPES[:6]),
+        }
+    result = run_search(sites)
+    entries, roster = assess_edges(result.graph, result.inspector), result.inspector.roster
+    assert entries
+    for omitted in sites:
+        others = replace(roster, sites=tuple(site for site in roster.sites if site.name != omitted))
+        graph = build_graph(Inspector(others, result.inspector.source, DecidedTests()), (), SearchSettings())
+        adjacent = {(edge.source, edge.target) for edge in graph.edges if edge.status == "adjacent"}
+        assert find_adjacent_pairs(result.graph, result.inspector, omitted) == adjacent
+        for entry in entries:
+            assert (omitted in entry.critical_sites) == ((entry.test.x, entry.test.y) not in adjacent)

@@ -202,7 +202,6 @@ def show_stability(
 ) -> None:
     """List the edges that depend on one site or on the thresholds. This costs no budget."""
     from fedcausal.cli.analyst_source import open_source
-    from fedcausal.evidence.concealment import CONCEALED_FLAG
     from fedcausal.evidence.explanation.stability import describe_stability
     from fedcausal.evidence.releases import check_recomputable
     from fedcausal.graph.phrases import format_count, join_names
@@ -211,9 +210,13 @@ def show_stability(
     if roster := source.get_roster():
         check_recomputable(roster)
     edges = source.get_stability()
-    if concealed_count := sum(CONCEALED_FLAG in edge.flags for edge in source.document.edges):
+    pairs = [
+        edge for edge in source.document.edges if edge.status == "adjacent" and "required" not in edge.flags
+    ]
+    if omitted_count := len(pairs) - len(edges):
         print_warning(
-            f"not assessed: {format_count(concealed_count, 'edge')} of sites that withhold their evidence"
+            f"not assessed: {format_count(omitted_count, 'edge')} of sites that withhold their evidence, or "
+            "whose tests need their query plan"
         )
     is_complete = all(edge.is_complete for edge in edges)
     if not is_complete:

@@ -10,7 +10,7 @@ from fedcausal.client import CREDENTIAL_VARIABLE, Client, Graph
 from fedcausal.effects.adjustment import Adjustment
 from fedcausal.effects.fit_messages import EffectRequest
 from fedcausal.effects.results import Effect
-from fedcausal.evidence.concealment import Concealment
+from fedcausal.evidence.concealment import Concealment, list_plan_withholders
 from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.stability import EdgeStability, assess_edges
@@ -139,6 +139,13 @@ class FileSource:
             raise InputError(
                 f"the bundle cannot test {join_names([key.x, key.y])}: a site whose answers the test reads "
                 "is withheld"
+            )
+        roster = self._graph.roster
+        withholders = list_plan_withholders(roster, self._graph.withheld_sites) if roster else []
+        if withholders and any(key.method != "moment" for key in keys):
+            raise InputError(
+                f"the bundle lacks the query plan, which {join_names(withholders)} shaped and now withholds, "
+                "so it cannot tell which test applies; ask the cluster"
             )
         return [test.summary for test in self._graph.inspector.decide_tests(keys, thresholds)]
 

@@ -5,7 +5,7 @@ from typing import Any
 import typer
 from typer.core import TyperCommand
 
-_CUMULATIVE_OPTIONS = {"--variables", "--knowledge"}
+_CUMULATIVE_OPTIONS = {"--variables", "--knowledge", "--required-variables", "--where"}
 
 
 class _CheckedCommand(TyperCommand):

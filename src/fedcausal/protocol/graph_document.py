@@ -1,6 +1,6 @@
 """The content of graph.json: a function of the inputs that it states and of decided tests alone."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -32,7 +32,7 @@ class TestKey(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     restriction: tuple[str, ...] = ()
     method: MethodName = "moment"
     # Of a family test: the index of its regression in the roster's plan.
-    regression: int | None = None
+    regression: Annotated[int, msgspec.Meta(ge=-(1 << 63), le=(1 << 63) - 1)] | None = None
 
 
 class TestSummary(msgspec.Struct, frozen=True):

@@ -13,6 +13,7 @@ from fedcausal.effects.results import Effect
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.settings import SearchSettings
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.simulation.local_cluster import LocalCluster
 
 SEARCH_ID = "run"
@@ -29,7 +30,7 @@ class LocalSearch:
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
-        self._client = Client(cluster.read_credential(), _RETRY_TIMEOUT)
+        self._client = Client(cluster.read_credential(), _RETRY_TIMEOUT, study=DEFAULT_STUDY)
 
     def __enter__(self) -> "LocalSearch":
         return self

@@ -46,7 +46,9 @@ class Condition(NamedTuple):
 
 def iterate_search_conditions(state: State, stale_after: float, now: float) -> Iterator[Condition]:
     """With a `stale_after` of 0, no graph is stale."""
-    for search_id, search in state.searches.items():
+    for search_id, search in sorted(
+        state.searches.items(), key=lambda item: item[1].status.finished_at or now
+    ):
         if event := _SEARCH_EVENTS.get(search.status.state):
             yield Condition(event, search_id)
     official = next(state.iterate_official_searches(), None)

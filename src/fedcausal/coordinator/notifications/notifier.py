@@ -17,6 +17,7 @@ from fedcausal.coordinator.notifications.conditions import (
 from fedcausal.coordinator.state.commands.webhooks import AcknowledgeNotification, QueueNotifications
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.protocol.errors import InputError
+from fedcausal.transport.channels import describe_proxy_variables
 
 logger = logging.getLogger(__name__)
 
@@ -101,6 +102,10 @@ async def _post_notification(url: str, notification: Notification) -> str:
         client = await asyncio.to_thread(
             httpx.AsyncClient, timeout=None, trust_env=httpx.URL(url).host not in _LOOPBACK_HOSTS
         )
+    except (ValueError, ImportError, httpx.InvalidURL):
+        # httpx's message can quote the proxy's password.
+        return f"cannot use the replica's proxy settings{describe_proxy_variables()}"
+    try:
         async with (
             asyncio.timeout(_DELIVERY_TIMEOUT),
             client,

@@ -91,11 +91,12 @@ def save_verifier(bundle_path: Path, fetch_file: Callable[[str], bytes]) -> None
 
 
 def remove_other_verifier(bundle_path: Path) -> None:
-    """Remove the files of the bundle that this one has replaced, and those of an interrupted write."""
-    digests = read_verifier_digests(bundle_path)
-    for path in bundle_path.with_name(VERIFIER_DIRECTORY_NAME).glob("*"):
-        is_own = _FILE_NAME.fullmatch(path.name) or _TEMPORARY_FILE_NAME.fullmatch(path.name)
-        if is_own and not _has_digest(path, digests.get(path.name)):
+    """Remove the verifier beside the bundle unless it is whole and its own, and any interrupted write."""
+    digests, directory = read_verifier_digests(bundle_path), bundle_path.with_name(VERIFIER_DIRECTORY_NAME)
+    is_whole = all(_has_digest(directory / name, digest) for name, digest in digests.items())
+    for path in directory.glob("*"):
+        is_generated = _FILE_NAME.fullmatch(path.name) or _TEMPORARY_FILE_NAME.fullmatch(path.name)
+        if is_generated and not (is_whole and path.name in digests):
             remove_output(path)
 
 

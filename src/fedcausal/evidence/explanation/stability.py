@@ -35,15 +35,15 @@ class ThresholdVerdict(msgspec.Struct, frozen=True):
 class EdgeStability(msgspec.Struct, frozen=True):
     test: TestKey
     site_count: int
-    # Without any one of these sites, the effect is no longer credibly above `min_effect`, or a repeated
-    # search does not call the pair adjacent.
+    # Without any one of these sites, a repeated search does not call the pair adjacent. If no search was
+    # repeated: one of the edge's tests is then under or near its threshold.
     critical_sites: tuple[str, ...]
     # The smallest lower bound of the effect when one site is left out. None without site effects.
     lowest_bound_without_site: float | None
     threshold_verdicts: tuple[ThresholdVerdict, ...]
     # Whether the test is dependent with all sites, under the graph's thresholds.
     is_dependent: bool = True
-    # The critical sites that only a repeated search shows.
+    # The critical sites that a repeated search shows.
     search_critical_sites: tuple[str, ...] = ()
     # The number of sites that the search was repeated without.
     repeat_count: int = 0
@@ -103,13 +103,10 @@ def _add_search_results(
     entry: EdgeStability, adjacent_pairs: Mapping[str, Collection[tuple[str, str]]]
 ) -> EdgeStability:
     """`adjacent_pairs` is by omitted site."""
-    sites = {site for site, pairs in adjacent_pairs.items() if (entry.test.x, entry.test.y) not in pairs}
-    return replace(
-        entry,
-        critical_sites=tuple(sorted(sites.union(entry.critical_sites))),
-        search_critical_sites=tuple(sorted(sites.difference(entry.critical_sites))),
-        repeat_count=len(adjacent_pairs),
-    )
+    if not adjacent_pairs:
+        return entry
+    sites = tuple(site for site, pairs in adjacent_pairs.items() if (entry.test.x, entry.test.y) not in pairs)
+    return replace(entry, critical_sites=sites, search_critical_sites=sites, repeat_count=len(adjacent_pairs))
 
 
 def assess_adjacencies(
@@ -199,11 +196,19 @@ def describe_stability(stability: EdgeStability) -> list[str]:
     if not stability.is_dependent:
         return ["The weakest test shows no dependence even with all sites. The edge rests on other tests."]
     sentences = []
-    if stability.site_count <= 1:
-        sentences.append("The weakest test rests on one site, so no site can be left out of it.")
-    elif sites := [site for site in stability.critical_sites if site not in stability.search_critical_sites]:
+    if stability.critical_sites and stability.repeat_count:
+        names = _name_any_site(stability.critical_sites)
+        sentences.append(f"A search without {names} does not find the pair adjacent.")
+    elif stability.repeat_count:
         sentences.append(
-            f"Without {_name_any_site(sites)}, the effect is no longer credibly above the minimum."
+            f"A search without any one of the {stability.repeat_count} sites finds the edge too."
+        )
+    elif stability.site_count <= 1:
+        sentences.append("The weakest test rests on one site, so no site can be left out of it.")
+    elif stability.critical_sites:
+        sentences.append(
+            f"Without {_name_any_site(stability.critical_sites)}, one of the edge's tests is under or "
+            "near its threshold, so the edge may need that site."
         )
     else:
         bound = math.floor(1000 * (stability.lowest_bound_without_site or 0)) / 1000
@@ -211,9 +216,6 @@ def describe_stability(stability: EdgeStability) -> list[str]:
             f"The edge's tests stay dependent without any one of their {stability.site_count} sites: "
             f"its strength stays above {bound:.3f}."
         )
-    if stability.search_critical_sites:
-        names = _name_any_site(stability.search_critical_sites)
-        sentences.append(f"A search without {names} does not find the pair adjacent.")
     failed = stability.failed_thresholds
     entries = [f"alpha {e.alpha:g} with minimum effect {e.min_effect:g}" for e in failed]
     sentences.append(

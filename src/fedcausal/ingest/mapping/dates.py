@@ -3,7 +3,7 @@
 import math
 import re
 from contextlib import suppress
-from datetime import datetime
+from datetime import date, datetime
 from functools import lru_cache
 
 import numpy as np
@@ -50,7 +50,7 @@ class DateConverter:
         self._missing_texts = {*MISSING_SPELLINGS, "nat", *map(fold_text, missing_texts)}
         self._missing_days = []
         for text in missing_texts:
-            for parse_text in (parse_day, self._parse_formatted_day):
+            for parse_text in (_parse_iso_day, self._parse_formatted_day):
                 with suppress(ValueError):
                     self._missing_days.append(parse_text(text))
         self._find_day = lru_cache(_CACHED_TEXT_COUNT)(self._parse_text)
@@ -100,7 +100,14 @@ class DateConverter:
     def _parse_text(self, text: str) -> float:
         if fold_text(text) in self._missing_texts:
             return math.nan
-        return self._parse_formatted_day(text) if self._mapping.date_format else parse_day(text)
+        if not self._mapping.date_format:
+            return parse_day(text)
+        day = self._parse_formatted_day(text)
+        if "%y" in self._mapping.date_format and day > (date.today() - DATE_ORIGIN).days:
+            raise ValueError(
+                "has a year of two digits that would be in the future, so its century is unknown"
+            )
+        return day
 
     def _parse_formatted_day(self, text: str) -> int:
         """Adjacent fields need their full width, except for the leading zeros that a number loses."""
@@ -114,6 +121,10 @@ class DateConverter:
             ):
                 return (parsed.date() - DATE_ORIGIN).days
         raise ValueError(f"does not have the date_format {date_format!r}")
+
+
+def _parse_iso_day(text: str) -> int:
+    return parse_day(re.sub(_TIME_SUFFIX, r"\1", text))
 
 
 def _format_fields(time: datetime, fields: str) -> str:

@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from fedcausal.ingest.sources.files import get_export_name
+from fedcausal.ingest.sources.files import get_export_name, resolve_dots
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.dictionary_file import read_table_rows
 from fedcausal.protocol.errors import InputError
@@ -26,6 +26,10 @@ MAPPING_SUFFIX = ".mapping.toml"
 
 Code = str | int | float
 OutOfBoundsPolicy = Literal["error", "missing", "clip"]
+
+
+# `strptime` accepts a day without a month, a minute without an hour, and a week without a weekday.
+_REQUIRED_DATE_FIELDS = {"%d": "%[mbB]", "%M": "%[HI]", "%[UW]": "%[aAuw]"}
 
 
 class VariableMapping(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -88,7 +92,8 @@ def _compute_code_key(code: Code) -> str | Decimal:
 
 
 def get_mapping_path(export_path: Path) -> Path:
-    return export_path.parent / (get_export_name(export_path) + MAPPING_SUFFIX)
+    path = resolve_dots(export_path)
+    return path.parent / (get_export_name(path) + MAPPING_SUFFIX)
 
 
 def read_mapping(path: Path, dictionary: Dictionary | None) -> SiteMapping:
@@ -153,6 +158,13 @@ def _convert_entry(
             raise ValueError("scale, offset and codes do not apply to a date")
         if mapping.date_format is not None and not (is_date and re.search("%[Yy]", mapping.date_format)):
             raise ValueError('date_format needs a variable of type date and a year, as in "%d/%m/%Y"')
+        for field, required in _REQUIRED_DATE_FIELDS.items():
+            if re.search(field, mapping.date_format or "") and not re.search(
+                required, mapping.date_format or ""
+            ):
+                raise ValueError(
+                    f"date_format has {field} without {required}, so that field would be ignored"
+                )
         if mapping.scale == 0 or not math.isfinite(mapping.scale + mapping.offset):
             raise ValueError("scale must be finite and not 0, and offset must be finite")
         for code, target in (*mapping.codes.items(), *mapping.prefixes.items()):

@@ -2,6 +2,7 @@
 
 import math
 import tomllib
+from datetime import date
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -67,7 +68,7 @@ class _Definition(_Table, frozen=True, kw_only=True, tag_field="aggregate"):
     tiered: bool = True
     derived_from: tuple[str, ...] = ()
     applies_if: str = ""
-    cut_points: tuple[_Number, ...] = ()
+    cut_points: tuple[_Number | date, ...] = ()
 
 
 class Age(_Definition, frozen=True, kw_only=True, tag="age"):

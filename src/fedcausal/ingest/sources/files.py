@@ -52,6 +52,11 @@ _TABLE_FORMATS = {"_delta_log": "Delta Lake", ".hoodie": "Hudi", "metadata/*.met
 _HIVE_NULL = "__HIVE_DEFAULT_PARTITION__"
 
 
+def resolve_dots(path: Path) -> Path:
+    """A directory that is given as "." or ".." has its name and its siblings only in its absolute path."""
+    return Path(os.path.abspath(path)) if path.name in ("", "..") else path
+
+
 def get_export_name(path: Path) -> str:
     """Return the name of a file or directory without its format and compression suffixes."""
     name = path.name

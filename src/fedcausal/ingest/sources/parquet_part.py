@@ -15,6 +15,8 @@ from fedcausal.ingest.sources.part import SAMPLE_ROW_COUNT, RowRange, translate_
 from fedcausal.ingest.table import BLOCK_ROW_COUNT
 
 _STREAM_BUFFER_SIZE = 1 << 16
+# In nanoseconds, a date outside 1677 to 2262 would overflow.
+_INT96_UNIT = "ms"
 # Arrow decodes these straight into a dictionary array, which spares hashing each row's text.
 _DICTIONARY_READABLE_ENCODINGS = frozenset(
     ["PLAIN", "PLAIN_DICTIONARY", "RLE_DICTIONARY", "RLE", "BIT_PACKED"]
@@ -31,7 +33,10 @@ class ParquetPart:
 
     def __init__(self, path: Path, name: str | None = None) -> None:
         self.path, self.name = path, name or str(path)
-        with translate_read_errors(path), pq.ParquetFile(path) as file:
+        with (
+            translate_read_errors(path),
+            pq.ParquetFile(path, coerce_int96_timestamp_unit=_INT96_UNIT) as file,
+        ):
             self._metadata = file.metadata
             schema = file.schema_arrow
         self.column_names: list[str] = schema.names
@@ -76,6 +81,7 @@ class ParquetPart:
             read_dictionary=self._dictionary_names,
             buffer_size=buffer_size,
             pre_buffer=False,
+            coerce_int96_timestamp_unit=_INT96_UNIT,
             page_checksum_verification=True,
         )
 

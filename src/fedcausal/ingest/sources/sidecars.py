@@ -19,6 +19,7 @@ from fedcausal.ingest.sources.files import (
     get_export_name,
     is_ignored,
     parse_sidecar_name,
+    resolve_dots,
 )
 from fedcausal.ingest.sources.part import translate_read_errors
 from fedcausal.ingest.sources.sidecar_formats import Statement, is_checksum_kind, read_statements
@@ -79,7 +80,7 @@ class SidecarChecker:
 
     def _find_sidecars(self) -> Iterator[tuple[Path, str, Path | None]]:
         """Yield each sidecar, its kind, and the part or directory of the export that it is about, if any."""
-        root = Path(os.path.abspath(self._root)) if self._root.name in ("", "..") else self._root
+        root = resolve_dots(self._root)
         subjects = {
             path.with_name(name): subject
             for path, subject in ((root, self._root), *zip(self._part_paths, self._part_paths, strict=True))

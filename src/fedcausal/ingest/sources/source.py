@@ -23,7 +23,7 @@ from fedcausal.ingest.mapping.plain_columns import convert_plain_columns
 from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
 from fedcausal.ingest.sources.file_source import FileSource
-from fedcausal.ingest.sources.files import QUERY_SUFFIXES
+from fedcausal.ingest.sources.files import QUERY_SUFFIXES, resolve_dots
 from fedcausal.ingest.sources.part import Part, RowRange
 from fedcausal.ingest.sources.record_source import RecordSource
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
@@ -234,6 +234,7 @@ def open_source(
     The table also has the column of follow-up time of each such event or count.
     Without `mapping`, the file NAME.mapping.toml beside the export applies if it exists.
     """
+    path = resolve_dots(path)
     if path.suffix.lower() in QUERY_SUFFIXES:
         raise DataError(
             f"{path} defines an export, but holds no records. Run it on its database, with `fedcausal site "
