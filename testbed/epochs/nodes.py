@@ -58,22 +58,25 @@ class SimulatedSite:
         self.cohort_patients: dict[str, list[range]] = {}
         # Only for a further study, which shares `keys` and `charges` with it.
         self.default_study: SimulatedSite | None = None
-        self._offer: tuple[SiteConfig, int, Offer] | None = None
+        self._offer: tuple[tuple[SiteConfig, SiteConfig, int], Offer] | None = None
 
     @property
     def authority(self) -> Authority:
         return build_authority(self.config, self.keys, self.default_study and self.default_study.config)
 
     def apply_command(self, command: commands.Command) -> None:
-        self.config = apply_command(self.config, command)
+        self.commit_command(command)
         self.advance_date(self.today)
+
+    def commit_command(self, command: commands.Command) -> None:
+        self.config = apply_command(self.config, command)
 
     def advance_date(self, today: date) -> None:
         self.today = today
-        if self.is_serving and self.config.is_advance_due(today, self.keys):
-            site_table = self.default_study.config.table if self.default_study else None
-            command = commands.AdvanceDate(today, self.charges, self.keys, self._project_entry, site_table)
-            self.config = apply_command(self.config, command)
+        site_config = self.default_study and self.default_study.config
+        if self.is_serving and self.config.is_advance_due(today, self.keys, site_config):
+            command = commands.AdvanceDate(today, self.charges, self.keys, self._project_entry, site_config)
+            self.commit_command(command)
 
     def freeze_records(self, patients: range, revision: int) -> CohortEntry:
         name = f"{len(self.records):x}"
@@ -104,7 +107,8 @@ class SimulatedSite:
         return price
 
     def send_offer(self) -> Offer:
-        if self._offer is None or self._offer[0] is not self.config or self._offer[1] != len(self.charges):
+        configs = self.config, (self.default_study or self).config
+        if self._offer is None or self._offer[0] != (*configs, len(self.charges)):
             authority = self.authority
             if unpaid := authorize_offers(authority, self.charges):
                 self.charges += unpaid
@@ -113,8 +117,8 @@ class SimulatedSite:
                     self.cohort_patients[cohort.cohort_id] = [
                         self.records[item.directory_name][0] for item in entries
                     ]
-            self._offer = self.config, len(self.charges), build_offer(authority, self.charges, self.keys)
-        return self._offer[2]
+            self._offer = (*configs, len(self.charges)), build_offer(authority, self.charges, self.keys)
+        return self._offer[1]
 
     def answer_request(self, request: Request) -> None:
         """Raise RefusalError, after the charge if the cohort fails the count gate."""

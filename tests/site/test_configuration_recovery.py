@@ -191,6 +191,6 @@ def test_new_addition_after_the_restore_of_an_old_directory_costs_no_refresh(net
 def test_site_that_lost_every_history_gets_no_fresh_noise_for_the_same_export(network, coordinator):
     expected = pay_for_offer(network.create_site(), coordinator)
     charges, site = coordinator.charges, create_site_without_history(network)
-    restart_site(site, coordinator, "no_export")
+    assert pay_for_offer(site, coordinator).cohorts == expected.cohorts and coordinator.charges == charges
     run_command("replace", site.path, "--yes")
     assert pay_for_offer(site, coordinator).cohorts == expected.cohorts and coordinator.charges == charges

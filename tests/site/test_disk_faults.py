@@ -3,10 +3,11 @@
 import errno
 import os
 import shutil
+from contextlib import nullcontext
 
 import pytest
 
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import AuthorizationError, InputError
 from fedcausal.site.lifecycle import delivery
 from fedcausal.site.lifecycle.enrolment import enrol_site, withdraw_site
 from fedcausal.site.service import replicated_ledger
@@ -98,9 +99,9 @@ def test_restriction_that_a_running_service_does_not_send_is_retracted_or_report
     monkeypatch.setattr(delivery, "_DELIVERY_TIMEOUT", 0)
     if not is_reachable:
         monkeypatch.setattr(coordinator, "token", "other")
-    with site.directory.hold_lock("serve"):
-        output = run_command("approve", site.path, "--yes", "--exclude", "crp").output
-    assert ("earlier approval" in output) != is_reachable
+    failure = nullcontext() if is_reachable else pytest.raises(AuthorizationError, match="the earlier one")
+    with site.directory.hold_lock("serve"), failure:
+        run_command("approve", site.path, "--yes", "--exclude", "crp")
     assert coordinator.offer.status == ("not_approved" if is_reachable else "approved")
 
 
@@ -132,7 +133,8 @@ def test_repeated_restriction_retracts_the_offer(network, coordinator, monkeypat
     else:
         with monkeypatch.context() as patch:
             patch.setattr(coordinator, "token", "other")
-            assert "earlier approval" in run_command("approve", site.path, "--yes", *options.split()).output
+            with pytest.raises(AuthorizationError, match="the earlier one"):
+                run_command("approve", site.path, "--yes", *options.split())
     assert coordinator.offer == expected
     run_command("approve", site.path, "--yes", *options.split())
     assert (coordinator.offer.status, coordinator.offer.cohorts) == ("not_approved", ())

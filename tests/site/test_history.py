@@ -7,8 +7,10 @@ from datetime import timedelta
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.api.site_messages import MAX_HISTORY_BYTES
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions
+from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import commands
@@ -58,7 +60,7 @@ def create_history(*labels):
 
 def test_every_field_that_the_steward_decides_is_in_one_section():
     names = ["site_name", "study_name", "dictionary_digests", "advanced_on", "has_pending_decision"]
-    names += [*itertools.chain(*SECTION_FIELDS.values())]
+    names += ["retractions", "site_limit_digest", *itertools.chain(*SECTION_FIELDS.values())]
     assert sorted(names) == sorted(SiteConfig.__struct_fields__)
 
 
@@ -201,4 +203,51 @@ def test_retraction_that_one_side_did_not_know_of_holds():
     retracted = append_commands(base, commands.Retract(base.config.export.snapshot.cohorts[0].directory_name))
     for pair in itertools.permutations((retracted, append_commands(base, create_addition(base, "night")))):
         config = merge_histories(*pair).config
-        assert config.export is None and config.conflicting_snapshot
+        assert config.newest_snapshot is None and not config.list_directory_names()
+
+
+def test_retracted_addition_stays_retracted_beside_one_that_the_directory_did_not_know_of():
+    base = append_commands(create_history("first", "wrong"), create_advance())
+    retracted = append_commands(base, commands.Retract(base.config.export.snapshot.cohorts[1].directory_name))
+    added = append_commands(base, addition := create_addition(base, "night"))
+    for pair in itertools.permutations((retracted, added)):
+        config = merge_histories(*pair).config
+        assert config.newest_snapshot.cohorts[1:] == (addition.entry,) and not config.has_conflict
+
+
+def create_large_dictionary(variable_count, level_count):
+    generator = random.Random(0)
+    return build_dictionary(
+        Variable(
+            f"diagnosis_{generator.randbytes(14).hex()}",
+            "categorical",
+            tuple(generator.randbytes(10).hex() for _ in range(level_count)),
+        )
+        for _ in range(variable_count)
+    )
+
+
+def start_history(dictionary, **fields):
+    refresh = commands.Refresh(Snapshot(dictionary, (create_entry("first", **fields),)))
+    approval = commands.Approve(Approval(dictionary.names))
+    return append_commands(History(SiteConfig("north")), refresh, approval, create_advance())
+
+
+def test_history_of_the_largest_dictionary_fits_the_coordinator():
+    history = start_history(dictionary := create_large_dictionary(2000, 200))
+    history = append_commands(history, commands.Refresh(Snapshot(dictionary, (create_entry("second"),))))
+    sealed = seal_history(history, KEYS)
+    assert len(sealed.content) < MAX_HISTORY_BYTES / 3 and unseal_history(sealed, KEYS, "north") == history
+
+
+def test_sealed_size_shows_no_addition_that_lacks_many_columns():
+    generator, dictionary = random.Random(0), create_large_dictionary(1500, 2)
+    history = base = start_history(dictionary, omitted_names=dictionary.names[120:])
+    for index in range(64):
+        omitted_names = tuple(sorted(generator.sample(dictionary.names, 750)))
+        digest = generator.randbytes(32).hex()
+        addition = create_addition(history, index, omitted_names=omitted_names, identifier_digest=digest)
+        history = append_commands(history, addition)
+    sealed = seal_history(history, KEYS)
+    assert len(sealed.content) == len(seal_history(base, KEYS).content)
+    assert unseal_history(sealed, KEYS, "north") == history

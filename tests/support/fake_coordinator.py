@@ -170,9 +170,9 @@ class FakeCoordinator:
 
     def _get_consent(self):
         if self.offer is None:
-            return messages.Consent()
+            return messages.Consent(cohort_ids=())
         names = tuple(name for cohort in self.offer.cohorts for name in cohort.variable_names)
-        return messages.Consent(names, self.offer.allows_evidence_bundles)
+        return messages.Consent(names, self.offer.allows_evidence_bundles, (), self.offer.answerable_ids)
 
     def _get_head_digest(self):
         return self.entries[-1].digest if self.entries else ""

@@ -52,7 +52,8 @@ ENTRY_FORMAT_VERSION = 3
 
 # Limits on request bodies.
 MAX_OFFER_BYTES = 32 << 20
-MAX_HISTORY_BYTES = 8 << 20
+# It holds a dictionary of 16 MiB that does not compress, and must fit in a response that a site accepts.
+MAX_HISTORY_BYTES = 23 << 20
 MAX_LEDGER_ENTRY_BYTES = 4 << 20
 MAX_POLL_BYTES = 1 << 20
 MAX_SUBMISSION_BYTES = 512 << 20
@@ -135,6 +136,8 @@ class Study(msgspec.Struct, frozen=True):
     dictionary: Dictionary
     # Every defined population, for the steward to choose from.
     populations: tuple[Population, ...] = ()
+    # The official graph has other definitions, which searches use until a quorum has exports for these.
+    has_earlier_dictionary: bool = False
 
 
 class OfferedExport(msgspec.Struct, frozen=True):
@@ -440,6 +443,10 @@ class Consent(msgspec.Struct, frozen=True):
     variable_names: tuple[str, ...] = ()
     allows_evidence_bundles: bool = False
     population_names: tuple[str, ...] = ()
+    # `Offer.answerable_ids`. None from a release before 0.11.0, as is `study_names`.
+    cohort_ids: tuple[str, ...] | None = None
+    # All of which the site is a member.
+    study_names: tuple[str, ...] | None = None
 
 
 class LedgerPage(msgspec.Struct, frozen=True):

@@ -5,7 +5,14 @@ from typing import Annotated
 
 import typer
 
-from fedcausal.cli import site_approval, site_output, site_records, site_recovery, site_status
+from fedcausal.cli import (
+    site_approval,
+    site_output,
+    site_records,
+    site_recovery,
+    site_retraction,
+    site_status,
+)
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.cli.site_recovery import SiteArgument
@@ -81,7 +88,7 @@ site_app.command("check")(site_records.check_data)
 site_app.command("snapshot")(site_records.freeze_data)
 site_app.command("approve")(site_approval.approve_study)
 site_app.command("replace")(site_records.replace_export)
-site_app.command("retract")(site_records.retract_export)
+site_app.command("retract")(site_retraction.retract_export)
 
 
 @site_app.command("serve")

@@ -15,8 +15,8 @@ if TYPE_CHECKING:
 
     from fedcausal.api.site_messages import Study
     from fedcausal.privacy.prices import BudgetOptions
-    from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.lifecycle.commands import Approve
+    from fedcausal.site.lifecycle.delivery import Delivery
     from fedcausal.site.lifecycle.state import Approval, SiteConfig
     from fedcausal.site.storage.directory import SiteDirectory
 
@@ -93,7 +93,6 @@ def approve_study(
     if refresh_interval is None and planned_refreshes is not None:
         refresh_interval = choose_refresh_interval(planned_refreshes)
     study = _fetch_study(directory)
-    dictionary = study.dictionary if study else None
     added_names, excluded_names = (
         split_names(",".join(item or [])) for item in (population, exclude_population)
     )
@@ -138,7 +137,7 @@ def approve_study(
                 or options.min_record_count > current.options.min_record_count
             )
         )
-        command = _review_approval(directory, config, approval, dictionary)
+        command = _review_approval(directory, config, approval, study)
         if not yes:
             typer.confirm("Approve?", abort=True)
         if directory.commit_command(command, expected=history):
@@ -149,7 +148,8 @@ def approve_study(
                 f"another command has changed {directory.config_path} meanwhile, so nothing was approved; "
                 "repeat the command"
             )
-    _deliver_approval(directory, is_restriction)
+    _deliver_approval(directory, is_restriction, bool(min_record_count and history.config.approval))
+    _warn_about_further_studies(directory, set(current.variable_names).difference(approval.variable_names))
 
 
 def _limit_study_options(
@@ -191,7 +191,7 @@ def _fetch_study(directory: "SiteDirectory") -> "Study | None":
 
 
 def _review_approval(
-    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", dictionary: "Dictionary | None"
+    directory: "SiteDirectory", config: "SiteConfig", approval: "Approval", study: "Study | None"
 ) -> "Approve":
     """Print what `approval` means, and return its command.
 
@@ -201,7 +201,7 @@ def _review_approval(
     from fedcausal.site.lifecycle.commands import Approve
     from fedcausal.site.lifecycle.transitions import apply_command
 
-    command = Approve(approval, dictionary=dictionary)
+    command = Approve(approval, dictionary=(dictionary := study.dictionary if study else None))
     forecast = build_forecast(directory, apply_command(config, command))
     site_output.print_approval(approval)
     changed_names = config.list_changed_variables(directory.read_newest_snapshot().dictionary)
@@ -214,33 +214,79 @@ def _review_approval(
     site_output.print_forecast_calendar(forecast)
     site_populations.print_populations(forecast, directory)
     site_output.warn_about_small_export(forecast)
-    is_offered = forecast.config.list_offered_exports(directory.read_keys())
+    exports = forecast.config.list_offered_exports(directory.read_keys())
+    # An export that would return without a price would lose its additions.
+    is_offered = exports and not (exports[0].is_closed and exports[0] != config.export)
     price = forecast.quote_replacement() if forecast.has_released_export() else None
     if price and forecast.config.waiting_snapshot and not is_offered:
         print_line(f"The export is released under this approval as a correction, for rho {price.rho:.4g}.")
-        return Approve(approval, price, dictionary)
+        return Approve(approval, price, dictionary, not exports and forecast.needs_export_in_service(study))
     site_output.print_waiting_export(forecast, directory)
     return command
 
 
-def _deliver_approval(directory: "SiteDirectory", is_restriction: bool) -> None:
-    from fedcausal.site.lifecycle.delivery import retract_offer
-
+def _deliver_approval(directory: "SiteDirectory", is_restriction: bool, has_minimum: bool) -> None:
+    """Any approval also delivers an earlier restriction that the coordinator has not received."""
     site_recovery.publish_history(directory)
     needs_recovery = site_recovery.warn_about_recovery(directory)
     serve_command = f"`fedcausal site serve {directory.site.path}`"
-    if is_restriction:
-        try:
-            if retract_offer(directory, OPTIONAL_STEP_TIMEOUT, can_serve=not needs_recovery):
-                return print_line(f"Approved. No new graph uses this site until {serve_command} has sent it.")
-            return print_line("Approved, and the coordinator has confirmed the restriction.")
-        except FedcausalError as error:
-            print_warning(f"the coordinator still has the earlier approval: {error}")
-    elif needs_recovery:
+    try:
+        deliveries = _deliver_restrictions(directory, is_restriction, has_minimum)
+    except FedcausalError as error:
+        if is_restriction or has_minimum:
+            raise type(error)(
+                "the approval is saved, but the coordinator may still have the earlier one, so new graphs "
+                f"may use the answers that it holds. Repeat this command. Cause: {error}"
+            ) from error
+        deliveries = {}
+    if emptied_names := [item.study_name for item, result in deliveries.items() if result == "emptied"]:
+        scope = f" of study {', '.join(emptied_names)}" if directory.site.list_study_names() else ""
+        return print_line(f"Approved. No new graph{scope} uses this site until {serve_command} has sent it.")
+    if deliveries.get(directory) == "confirmed":
+        return print_line("Approved, and the coordinator has confirmed the restriction.")
+    if needs_recovery:
         return None
-    elif site_recovery.confirm_delivery(directory):
+    if site_recovery.confirm_delivery(directory):
         return print_line("Approved, and the coordinator has confirmed it.")
     return print_line(f"Approved. The coordinator learns of it only while {serve_command} runs.")
+
+
+def _deliver_restrictions(
+    directory: "SiteDirectory", is_restriction: bool, has_minimum: bool
+) -> dict["SiteDirectory", "Delivery"]:
+    from fedcausal.site.lifecycle.delivery import deliver_restriction
+    from fedcausal.site.lifecycle.studies import fetch_bound_studies
+
+    deliveries, site_config = {}, directory.site.read_config()
+    for item in fetch_bound_studies(directory, OPTIONAL_STEP_TIMEOUT):
+        if item != directory:
+            site_recovery.catch_up_history(item)
+        config = item.read_config()
+        approval = config.limit_approval(site_config)
+        is_stopped = bool(config.export and approval and not approval.permits_export(config.export))
+        is_changed = (is_restriction and item == directory) or (has_minimum and is_stopped)
+        deliveries[item] = deliver_restriction(item, OPTIONAL_STEP_TIMEOUT, is_changed=is_changed)
+    return deliveries
+
+
+def _warn_about_further_studies(directory: "SiteDirectory", excluded_names: set[str]) -> None:
+    """Name each study that the approval has stopped, or whose own approval keeps an excluded variable."""
+    from fedcausal.site.lifecycle.calendar_updates import build_forecast
+
+    for study in map(directory.select_study, directory.list_study_names()):
+        if not (study.config_path.exists() and (approval := study.read_config().effective_approval)):
+            continue
+        option = f"{directory.path} --study {study.study_name}"
+        if names := ",".join(sorted(excluded_names.intersection(approval.variable_names))):
+            print_warning(
+                f"study {study.study_name} has its own approval of {names}. To withhold it there too, run "
+                f"`fedcausal site approve {option} --exclude {names}`"
+            )
+        config = build_forecast(study).config
+        if config.waiting_snapshot and not config.list_offered_exports(study.read_keys()):
+            print_warning(
+                f"study {study.study_name} has no export in service; run `fedcausal site status {option}`"
+            )
 
 
 def _select_variables(

@@ -224,10 +224,12 @@ def print_waiting_export(forecast: "Forecast", directory: "SiteDirectory") -> No
     cause = f"until {start_date}, when the next period starts" if start_date else "for budget"
     message = f"the export is NOT IN SERVICE: it waits {cause}. "
     message += "The previous one stays in service." if has_offer else "No graph uses this site meanwhile."
+    if has_offer and config.export and config.export.is_closed:
+        message = f"records that were released before are in service at no cost, but additions wait {cause}."
     if price:
         message += f" `fedcausal site replace {directory.path}` starts it now, for rho {price.rho:.4g}"
     elif not start_date:
-        message += f" Raise --lifetime-rho with `{approve_command}`"
+        message += f" Raise --lifetime-rho with `fedcausal site approve {directory.site.path}`"
     return print_warning(message)
 
 
@@ -237,10 +239,11 @@ def print_addition_status(forecast: "Forecast", directory: "SiteDirectory", entr
 
     if not entry.row_count:
         return None
-    if (export := forecast.config.export) is None or entry not in export.snapshot.cohorts:
+    export, name = forecast.config.export, entry.directory_name
+    if export is None or all(item.directory_name != name for item in export.snapshot.cohorts):
         print_line("The new records count with the waiting export.")
         return print_waiting_export(forecast, directory)
-    if entry in forecast.config.list_required_entries():
+    if any(item.directory_name == name for item in forecast.config.list_required_entries()):
         return print_line("The new records count from the next search.")
     outlook = predict_additions(export, forecast.today)
     print_line(f"Added records that are waiting: {outlook.waiting_record_count:,}.")
@@ -269,14 +272,14 @@ def print_replacement(forecast: "Forecast", price: "Price") -> None:
         print_line(f"Otherwise it enters service on {start_date}, as that period's export.")
 
 
-def print_retraction(config: "SiteConfig", entry: "CohortEntry") -> bool:
-    """Say what goes with `entry`, and return whether it is offered."""
+def print_retraction(config: "SiteConfig", entry: "CohortEntry") -> None:
+    """Say what goes with `entry`."""
     print_line(f"To be retracted: {describe_cohort(entry)}")
     for snapshot in config.list_valid_snapshots():
         if snapshot.cohorts[0] == entry and snapshot.cohorts[1:]:
             print_line(f"Additions that go with it: {len(snapshot.cohorts) - 1}.")
     if (export := config.export) is None:
-        return False
+        return
     for cohort in export.list_valid_cohorts():
         entries = export.list_entries(cohort)
         if entry.directory_name in {item.directory_name for item in entries}:
@@ -284,8 +287,6 @@ def print_retraction(config: "SiteConfig", entry: "CohortEntry") -> bool:
                 print_line("No graph uses this site until another export enters service.")
             elif entries[1:]:
                 print_line(f"Additions of its cohort, which wait for the next export: {len(entries) - 1}.")
-            return True
-    return False
 
 
 def describe_cohort(entry: "CohortEntry") -> str:

@@ -23,6 +23,7 @@ def select_populations(
     """Return the populations of the forecast's approval, with `added_names` and without `excluded_names`."""
     from fedcausal.privacy.study_charges import quote_study_price
     from fedcausal.protocol.population_definition import check_population
+    from fedcausal.site.lifecycle.populations import find_paid_price
     from fedcausal.site.lifecycle.state import PopulationApproval
 
     config = forecast.config
@@ -42,7 +43,9 @@ def select_populations(
             raise InputError(f"population {name!r} needs the variable {variable!r}, which is not approved")
         # Another price would give the same records new noise.
         if rho is not None or name not in approved or approved[name].population != defined[name]:
-            approved[name] = PopulationApproval(defined[name], quote_study_price(config.table, rho))
+            paid_price = find_paid_price(config, defined[name], forecast.charges) if rho is None else None
+            price = paid_price or quote_study_price(config.table, rho)
+            approved[name] = PopulationApproval(defined[name], price)
     for name in excluded_names:
         if approved.pop(name, None) is None and name not in {
             item.name for item in (study.populations if study else ())
@@ -57,9 +60,7 @@ def print_populations(forecast: "Forecast", directory: "SiteDirectory") -> None:
     from fedcausal.site.publication.authorization import build_authority, find_population_refusal
 
     config, keys = forecast.config, directory.read_keys()
-    authority = build_authority(
-        config, keys, directory.site.read_config() if directory.is_further_study else None
-    )
+    authority = build_authority(config, keys, forecast.site_config)
     for item in config.approval.populations if config.approval else ():
         print_line(f"Population {item.population.format_title()}")
         print_line(f"  Its first search on each export costs rho {item.price.rho:.4g}.")

@@ -1,4 +1,4 @@
-"""The steward's commands about records: check, snapshot, replace and retract."""
+"""The steward's commands about records: check, snapshot and replace."""
 
 from functools import partial
 from pathlib import Path
@@ -11,14 +11,14 @@ from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_warning
 from fedcausal.cli.site_databases import OmopOptions, SourceOptions
 from fedcausal.cli.site_recovery import COORDINATOR_TIMEOUT, MappingOption, SiteArgument, YesOption
-from fedcausal.protocol.errors import FedcausalError, InputError
+from fedcausal.protocol.errors import InputError
 
 if TYPE_CHECKING:
     from fedcausal.ingest.sources.source import MappedSource
     from fedcausal.protocol.dictionary import Dictionary
     from fedcausal.site.lifecycle.commands import Command
     from fedcausal.site.lifecycle.history import History
-    from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig
+    from fedcausal.site.lifecycle.state import CohortEntry
     from fedcausal.site.storage.directory import SiteDirectory
 
 DictionaryOption = Annotated[
@@ -219,54 +219,6 @@ def replace_export(site_directory: SiteArgument, yes: YesOption = False) -> None
     return _print_delivery(directory)
 
 
-def retract_export(
-    site_directory: SiteArgument,
-    export: Annotated[
-        str | None,
-        typer.Argument(help="The path or id of an export or addition. By default the newest full export."),
-    ] = None,
-    yes: YesOption = False,
-) -> None:
-    """Take a wrong export or addition out of all new graphs at once. The service need not run."""
-    from fedcausal.site.lifecycle.commands import Retract
-    from fedcausal.site.lifecycle.delivery import retract_offer
-    from fedcausal.site.storage.cohort_files import delete_unlisted_cohorts
-    from fedcausal.site.storage.directory import SiteDirectory
-
-    directory = SiteDirectory(site_directory)
-    site_recovery.catch_up_history(directory)
-    history = directory.read_history()
-    entry = _find_entry(directory, history.config, export)
-    is_in_service = site_output.print_retraction(history.config, entry)
-    _commit_confirmed(directory, Retract(entry.directory_name), history, "Retract it?", yes)
-    delete_unlisted_cohorts(directory)
-    # The service may have started the export while the command waited at its prompt.
-    is_in_service |= directory.read_config().export != history.config.export
-    if is_in_service and not site_recovery.confirm_delivery(directory):
-        try:
-            retract_offer(directory, COORDINATOR_TIMEOUT, can_serve=False)
-        except FedcausalError as error:
-            raise type(error)(
-                "the site releases no further answer of these records, but new graphs may use those that the "
-                f"coordinator holds until `fedcausal site serve` has reached it. Cause: {error}"
-            ) from error
-    print_line("Retracted. No new graph uses these records. Published graphs and their charges remain.")
-    if directory.read_config().newest_snapshot is None:
-        print_line(f"Next: fedcausal site snapshot {site_directory} DATA")
-
-
-def _find_entry(directory: "SiteDirectory", config: "SiteConfig", name: str | None) -> "CohortEntry":
-    """Return the newest entry with the id or the path `name`."""
-    if name is None:
-        return directory.read_newest_snapshot().cohorts[0]
-    for snapshot in reversed(config.list_valid_snapshots()):
-        for entry in reversed(snapshot.cohorts):
-            is_same_path = entry.export_path and Path(entry.export_path).resolve() == Path(name).resolve()
-            if is_same_path or entry.directory_name == name:
-                return entry
-    raise InputError(f"no export or addition that is in service or waiting has the path or id {name!r}")
-
-
 def _commit_confirmed(
     directory: "SiteDirectory", command: "Command", expected: "History", question: str, is_confirmed: bool
 ) -> None:
@@ -321,8 +273,9 @@ def _find_mapping(directory: "SiteDirectory", data: Path) -> Path | None:
         return path
     if misnamed_path.exists():
         raise InputError(f"{misnamed_path} would be ignored; rename it to {path.name}, or pass --mapping")
-    snapshot = directory.read_config().newest_snapshot
-    paths = [entry.mapping_path for entry in snapshot.cohorts if entry.mapping_path] if snapshot else []
+    config = directory.read_config()
+    entries = config.newest_snapshot.cohorts if config.newest_snapshot else [config.corrected_entry]
+    paths = [entry.mapping_path for entry in entries if entry and entry.mapping_path]
     if paths and data.exists():
         raise InputError(
             f"an earlier export was read with the mapping file {paths[-1]}, but {path} does not exist; "

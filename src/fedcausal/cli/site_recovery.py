@@ -1,5 +1,6 @@
 """The steward's recovery commands, and the steps with which every other command first catches up."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -43,7 +44,11 @@ def recover_site(
 ) -> None:
     """Catch up after a disk loss or a restored backup, and freeze missing records again at no charge."""
     from fedcausal.ingest.mapping.mapping_file import get_mapping_path
-    from fedcausal.site.lifecycle.cohort_recovery import ExportLocation, recover_cohorts
+    from fedcausal.site.lifecycle.cohort_recovery import (
+        ExportLocation,
+        list_lost_retractions,
+        recover_cohorts,
+    )
     from fedcausal.site.lifecycle.enrolment import enrol_site
     from fedcausal.site.lifecycle.spending_confirmation import review_spending
     from fedcausal.site.storage.directory import SiteDirectory, read_secret
@@ -71,7 +76,8 @@ def recover_site(
     review = review_spending(directory.site, COORDINATOR_TIMEOUT)
     if directory.is_further_study:
         catch_up_history(directory)
-    if directory.read_config().newest_snapshot is None and not directory.read_config().has_conflict:
+    config = directory.read_config()
+    if not (config.newest_snapshot or config.has_conflict or config.retractions):
         raise InputError(
             "neither a checkpoint nor the coordinator has a snapshot of this site under this secret. If "
             "there was one, check --secret and --checkpoint, and compare "
@@ -94,8 +100,16 @@ def recover_site(
             "two copies of the site got different approvals. The one above has the stricter value of each "
             f"option; confirm or change it with `fedcausal site approve {site_directory}`"
         )
+    if lost := list_lost_retractions(directory, directory.read_config()):
+        raise InputError(
+            "the site can serve, but `snapshot --add` needs the identifiers of these retracted additions: "
+            f"{', '.join(map(site_output.describe_cohort, lost))}. Repeat this command with their present "
+            "paths. If one is gone, run `fedcausal site snapshot` with an export of all patients"
+        )
     if review.causes:
         raise InputError(f"{review.causes[0]}. Run `fedcausal site confirm-spending {directory.site.path}`")
+    if directory.read_config().newest_snapshot is None:
+        print_line(f"The last export was retracted. Next: fedcausal site snapshot {site_directory} DATA")
     print_line(f"The site is up to date. Unless it is running: fedcausal site serve {directory.site.path}")
 
 
@@ -112,6 +126,9 @@ def _discard_conflicting_snapshot(directory: "SiteDirectory", is_confirmed: bool
     for entry in config.conflicting_snapshot.cohorts:
         if entry.directory_name not in kept_names:
             print_line(f"  {site_output.describe_cohort(entry)}")
+    for entry in config.newest_snapshot.cohorts if config.newest_snapshot else ():
+        if entry.content_digest not in {item.content_digest for item in config.conflicting_snapshot.cohorts}:
+            print_line(f"The snapshot above has, and that copy lacks: {site_output.describe_cohort(entry)}")
     print_line("Once they are discarded, repeat `snapshot` or `snapshot --add` for those that should count.")
     if not is_confirmed:
         typer.confirm("Discard them, and serve the snapshot above?", abort=True)
@@ -172,6 +189,20 @@ def catch_up_history(directory: "SiteDirectory") -> bool:
     if was_behind := directory.read_history().has_decision_since(earlier):
         print_warning("the directory lacked earlier commands of this site, and has caught up with them")
     return was_behind
+
+
+def catch_up_studies(directory: "SiteDirectory") -> list["SiteDirectory"]:
+    """Precedes a command that binds every study. Return `directory`, and the further studies within it."""
+    from fedcausal.site.lifecycle.studies import fetch_bound_studies, prepare_study_directory
+
+    # The delivery of the command asks again, and reports the failure.
+    with suppress(FedcausalError):
+        for study in fetch_bound_studies(directory, OPTIONAL_STEP_TIMEOUT)[1:]:
+            catch_up_history(study)
+    studies = list(map(directory.select_study, directory.list_study_names()))
+    for study in studies:
+        prepare_study_directory(study)
+    return [directory, *studies]
 
 
 def catch_up_cohorts(directory: "SiteDirectory") -> None:

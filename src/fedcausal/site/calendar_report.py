@@ -95,7 +95,8 @@ def build_calendar(
 
 def predict_additions(export: Export, today: date) -> AdditionOutlook:
     indices = (*export.waiting.counted_indices, *export.waiting.uncounted_indices)
-    record_count = sum(export.snapshot.cohorts[index].row_count for index in indices)
+    valid_indices = set(indices).difference(export.retracted_indices)
+    record_count = sum(export.snapshot.cohorts[index].row_count for index in valid_indices)
     days = (today + timedelta(offset) for offset in count(1))
     count_date = next(day for day in days if get_last_count_date(day) == day)
     dates = (count_date, get_epoch_start(get_epoch(today) + 1))

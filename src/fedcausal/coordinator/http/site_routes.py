@@ -36,7 +36,14 @@ async def get_study(context: Context) -> messages.Study:
     dictionary = await context.node.store.read_dictionary(context.state.dictionary_digest)
     # No site uses these declarations, and a site of an earlier release cannot decode them.
     populations = tuple(record.population for record in context.state.populations.values())
-    return messages.Study(replace(dictionary, tiers=(), annotations=(), cut_points=()), populations)
+    official, in_service = next(context.state.iterate_official_searches(), None), dictionary
+    if official and official.status.roster_version:
+        in_service = (await context.node.store.read_roster(official.status.roster_version)).dictionary
+    return messages.Study(
+        replace(dictionary, tiers=(), annotations=(), cut_points=()),
+        populations,
+        in_service.select_definitions(in_service.names) != dictionary.select_definitions(dictionary.names),
+    )
 
 
 @router.serve(
@@ -52,12 +59,17 @@ async def record_offer(context: Context, offer: messages.OrderedOffer) -> None:
 
 @router.serve(_define_endpoint("GET", messages.CONSENT_PATH, None), Consistency.QUORUM, is_routine=True)
 async def get_consent(context: Context) -> messages.Consent:
+    study_names = context.state.get_memberships(context.caller)
     if (offer_state := context.state.sites[context.caller].offer) is None:
-        return messages.Consent()
+        return messages.Consent(cohort_ids=(), study_names=study_names)
     offer = await context.node.store.read_offer(offer_state.digest)
     names = {name for cohort in offer.cohorts for name in cohort.variable_names}
     return messages.Consent(
-        tuple(sorted(names)), offer.allows_evidence_bundles, tuple(item.name for item in offer.populations)
+        tuple(sorted(names)),
+        offer.allows_evidence_bundles,
+        tuple(item.name for item in offer.populations),
+        offer.answerable_ids,
+        study_names,
     )
 
 

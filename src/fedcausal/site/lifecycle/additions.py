@@ -60,9 +60,11 @@ def count_entries(export: Export, indices: tuple[int, ...], label: str, keys: Si
 
 
 def get_extensible_export(config: SiteConfig) -> Export | None:
-    """Return the export in service, unless its additions would pay more than the approved `export_rho`."""
+    """Return the export in service, unless it is closed or its price is above the approved `export_rho`."""
     export, max_rho = config.export, config.approval and config.approval.options.export_rho
-    return None if export and max_rho and export.reservation.price.rho > max_rho else export
+    if export and (export.is_closed or (max_rho and export.reservation.price.rho > max_rho)):
+        return None
+    return export
 
 
 def append_entry(snapshot: Snapshot, entry: CohortEntry) -> Snapshot:
@@ -75,7 +77,7 @@ def add_entry(export: Export, entry: CohortEntry, today: date, keys: SiteKeys) -
     index, waiting = len(export.snapshot.cohorts), export.waiting
     export = replace(export, snapshot=append_entry(export.snapshot, entry))
     noisy_count = count_entries(export, (index,), f"entry {index}", keys)
-    if noisy_count >= max(get_min_cohort_size(export, 0), _LARGE_ADDITION_SHARE * export.noisy_record_count):
+    if noisy_count >= max(get_min_cohort_size(export, 0), _LARGE_ADDITION_SHARE * export.valid_record_count):
         return _seal_cohort(export, (index,), noisy_count, today, keys)
     return replace(export, waiting=replace(waiting, uncounted_indices=(*waiting.uncounted_indices, index)))
 
@@ -85,14 +87,14 @@ def get_group_threshold(export: Export, count_date: date) -> float:
     threshold = get_min_cohort_size(export, export.waiting.draw_count + 1)
     if get_epoch(count_date) != get_epoch(export.last_count_date):
         return threshold
-    return max(threshold, _WAITING_GROUP_SHARE * export.noisy_record_count)
+    return max(threshold, _WAITING_GROUP_SHARE * export.valid_record_count)
 
 
 def process_count_date(export: Export, today: date, keys: SiteKeys) -> Export:
     """Count the new additions if a count date has passed. A new epoch seals any group above the gate."""
-    count_date, waiting = get_last_count_date(today), export.waiting
-    if count_date == export.last_count_date:
+    if (count_date := get_last_count_date(today)) == export.last_count_date:
         return export
+    export = replace(export, waiting=(waiting := _remove_retracted_additions(export, keys)))
     noisy_count = count_entries(export, waiting.uncounted_indices, f"date {export.count_date_count}", keys)
     indices = (*waiting.counted_indices, *waiting.uncounted_indices)
     waiting = WaitingAdditions((), indices, waiting.noisy_record_count + noisy_count, waiting.draw_count + 1)
@@ -100,9 +102,23 @@ def process_count_date(export: Export, today: date, keys: SiteKeys) -> Export:
     export = replace(export, last_count_date=count_date, count_date_count=export.count_date_count + 1)
     if waiting.noisy_record_count < threshold:
         return replace(export, waiting=waiting)
-    indices = tuple(index for index in indices if index not in export.retracted_indices)
     export = replace(export, waiting=WaitingAdditions())
     return _seal_cohort(export, indices, waiting.noisy_record_count, today, keys)
+
+
+def _remove_retracted_additions(export: Export, keys: SiteKeys) -> WaitingAdditions:
+    """Subtract the count that each counted one got when it was added. That repeats a draw, so it is free."""
+    waiting, retracted = export.waiting, set(export.retracted_indices)
+    counts = [
+        count_entries(export, (index,), f"entry {index}", keys)
+        for index in retracted.intersection(waiting.counted_indices)
+    ]
+    return WaitingAdditions(
+        tuple(index for index in waiting.uncounted_indices if index not in retracted),
+        tuple(index for index in waiting.counted_indices if index not in retracted),
+        waiting.noisy_record_count - sum(counts),
+        waiting.draw_count + len(counts),
+    )
 
 
 def _seal_cohort(
@@ -113,7 +129,7 @@ def _seal_cohort(
     position = (export.cohorts[0].cohort_id, export.reservation, len(export.cohorts))
     content_digest = compute_digest(encode_canonical([position, digests]))
     cohort_id = derive_cohort_id(keys, export, content_digest, export.reservation.price)
-    cohorts = (*export.cohorts, SealedCohort(cohort_id, indices, today, export.reservation))
+    cohorts = (*export.cohorts, SealedCohort(cohort_id, indices, today, export.reservation, noisy_count))
     return replace(export, cohorts=cohorts, noisy_record_count=export.noisy_record_count + noisy_count)
 
 

@@ -7,16 +7,20 @@ from datetime import date
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from fedcausal.api.site_messages import Study
 from fedcausal.ingest.frozen.cohort import compute_projection_digest
 from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Price, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
 from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.enrolment import get_default_approval
 from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
-from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot
 from fedcausal.site.lifecycle.transitions import apply_command
 from fedcausal.site.service.replicated_ledger import read_intact_chain
 from fedcausal.site.storage.cohort_files import delete_unlisted_cohorts
@@ -30,8 +34,12 @@ class Forecast:
     config: SiteConfig
     charges: Sequence[Charge]
     today: date
-    # Only for a further study: the price table of the default study.
-    site_table: PriceTable | None = None
+    # Only for a further study: that of the default study. `config` already has the options that bind it.
+    site_config: SiteConfig | None = None
+
+    @property
+    def site_table(self) -> PriceTable | None:
+        return self.site_config.table if self.site_config else None
 
     def quote_replacement(self) -> Price | None:
         table = self.config.table
@@ -39,7 +47,29 @@ class Forecast:
 
     def is_own_cohort(self, entry: CohortEntry) -> bool:
         export = self.config.export
-        return export is not None and [entry] in map(export.list_entries, export.cohorts)
+        groups = map(export.list_entries, export.cohorts) if export else ()
+        return any([item.directory_name for item in group] == [entry.directory_name] for group in groups)
+
+    def needs_export_in_service(self, study: Study | None) -> bool:
+        """Return whether searches could not use the waiting export in its place, as before a new dictionary.
+
+        `study` is None without the coordinator.
+        """
+        export, waiting, approval = self.config.export, self.config.waiting_snapshot, self.config.approval
+        if not (export and waiting and approval):
+            return False
+
+        def is_defined_by(snapshot: Snapshot, dictionary: Dictionary) -> bool:
+            names = set(approval.variable_names).intersection(snapshot.dictionary.names)
+            names.difference_update(snapshot.cohorts[0].omitted_names)
+            definitions = dictionary.select_definitions(names.intersection(dictionary.names))
+            is_same_study = snapshot.dictionary.study_digest == dictionary.study_digest
+            return is_same_study and definitions == snapshot.dictionary.select_definitions(names)
+
+        is_searched = (
+            not study or study.has_earlier_dictionary or is_defined_by(export.snapshot, study.dictionary)
+        )
+        return is_searched and not is_defined_by(waiting, export.snapshot.dictionary)
 
     def has_released_export(self) -> bool:
         """Return whether the current period has."""
@@ -62,8 +92,9 @@ def advance_date(directory: SiteDirectory, charges: Sequence[Charge]) -> None:
     """Commit AdvanceDate if it is due. `charges` is the caught-up ledger, which must not grow meanwhile."""
     while True:
         history = directory.read_history()
-        command, config = _build_command(directory, charges), history.config
-        if not config.is_advance_due(command.today, command.keys):
+        site_config = directory.site.read_config() if directory.is_further_study else None
+        command, config = _build_command(directory, charges, site_config), history.config
+        if not config.is_advance_due(command.today, command.keys, site_config):
             return
         snapshot = config.newest_snapshot
         if snapshot and directory.list_missing_cohorts(snapshot.cohorts):
@@ -86,8 +117,10 @@ def advance_date(directory: SiteDirectory, charges: Sequence[Charge]) -> None:
 def build_forecast(directory: SiteDirectory, config: SiteConfig | None = None) -> Forecast:
     """`config` need not be the stored one. Nothing is stored or sent."""
     config = config or directory.read_config()
-    command = _build_command(directory, read_intact_chain(directory, config.site_name).charges)
-    return Forecast(apply_command(config, command), command.charges, command.today, command.site_table)
+    site_config = build_forecast(directory.site).config if directory.is_further_study else None
+    command = _build_command(directory, read_intact_chain(directory, config.site_name).charges, site_config)
+    config = replace(apply_command(config, command), approval=config.limit_approval(site_config))
+    return Forecast(config, command.charges, command.today, site_config)
 
 
 def build_default_forecast(directory: SiteDirectory) -> Forecast:
@@ -120,10 +153,13 @@ def replace_export(site_directory: Path) -> None:
         directory.commit_command(commands.Replace(quote_replacement(forecast)))
 
 
-def _build_command(directory: SiteDirectory, charges: Sequence[Charge]) -> commands.AdvanceDate:
+def _build_command(
+    directory: SiteDirectory, charges: Sequence[Charge], site_config: SiteConfig | None
+) -> commands.AdvanceDate:
     project_entry = partial(_project_entry, directory)
-    site_table = directory.site.read_config().table if directory.is_further_study else None
-    return commands.AdvanceDate(get_today(), tuple(charges), directory.read_keys(), project_entry, site_table)
+    return commands.AdvanceDate(
+        get_today(), tuple(charges), directory.read_keys(), project_entry, site_config
+    )
 
 
 def _project_entry(

@@ -30,12 +30,12 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import sync_directory
 from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns
 from fedcausal.site.storage.cohort_files import (
-    IDENTIFIERS_FILE_NAME,
+    can_compare_cohort,
     change_cohorts,
     compute_identifier_digest,
     is_lost_cohort,
 )
-from fedcausal.site.storage.directory import SiteDirectory
+from fedcausal.site.storage.directory import IDENTIFIERS_FILE_NAME, SiteDirectory
 
 
 @dataclass(frozen=True)
@@ -115,6 +115,12 @@ def _list_lost_entries(directory: SiteDirectory, config: SiteConfig) -> list[Coh
     return [entry for entry in entries.values() if is_lost_cohort(directory, entry)]
 
 
+def list_lost_retractions(directory: SiteDirectory, config: SiteConfig) -> list[CohortEntry]:
+    """Return the retracted additions without whose identifiers the export in service takes no addition."""
+    entries = config.export.list_retracted_entries() if config.export else []
+    return [entry for entry in entries if not can_compare_cohort(directory, entry)]
+
+
 def _freeze_empty_cohort(directory: SiteDirectory, dictionary: Dictionary) -> Path:
     variables = map(dictionary.get_variable, list_columns(dictionary, dictionary.names))
     columns = {item.name: np.empty(0, np.uint8 if item.is_discrete else np.float32) for item in variables}
@@ -137,7 +143,7 @@ class _SnapshotRecovery:
     """Tracks the lost cohorts of one snapshot. The caller is inside `change_cohorts`."""
 
     def __init__(self, directory: SiteDirectory, snapshot: Snapshot, is_attended: bool) -> None:
-        self.dictionary = snapshot.dictionary
+        self._dictionaries = snapshot.list_dictionaries()
         self.lost = [entry for entry in snapshot.cohorts if is_lost_cohort(directory, entry)]
         self._directory = directory
         # These may return from any source.
@@ -150,10 +156,15 @@ class _SnapshotRecovery:
         failures = []
         for export in dict.fromkeys([*exports, *filter(None, map(_get_recorded_export, self.lost))]):
             if self.lost and (export in exports or export in map(_get_recorded_export, self.lost)):
-                try:
-                    self._install_export(export)
-                except (InputError, OSError) as error:
-                    failures.append(str(error))
+                errors = []
+                for dictionary in self._dictionaries:
+                    try:
+                        self._install_export(export, dictionary)
+                        break
+                    except (InputError, OSError) as error:
+                        errors.append(str(error))
+                else:
+                    failures.append(errors[0])
         return failures
 
     def install_cohort(
@@ -179,9 +190,9 @@ class _SnapshotRecovery:
                 self.lost.remove(entry)
         return len(self.lost) < lost_count
 
-    def _install_export(self, export: ExportLocation) -> None:
-        mapping = read_mapping(export.mapping_path, self.dictionary) if export.mapping_path else SiteMapping()
-        source = open_source(export.path, self.dictionary, mapping)
+    def _install_export(self, export: ExportLocation, dictionary: Dictionary) -> None:
+        mapping = read_mapping(export.mapping_path, dictionary) if export.mapping_path else SiteMapping()
+        source = open_source(export.path, dictionary, mapping)
         newest = self._newest_entries.get(export)
         own_entry = newest if newest and int(source.provenance.modified_at or 0) <= newest.frozen_at else None
         key = self._directory.read_keys().identifier_key

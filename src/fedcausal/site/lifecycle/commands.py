@@ -1,15 +1,15 @@
 """Every change that a site's configuration can undergo. The history stores each command's class name."""
 
+import secrets
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date
 
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import Price
-from fedcausal.site.lifecycle.state import Approval, CohortEntry, Section, Snapshot
+from fedcausal.site.lifecycle.state import Approval, CohortEntry, Section, SiteConfig, Snapshot
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,8 @@ class Approve:
     replacement_price: Price | None = None
     # The study's. It is approved too, unless it defines an approved variable otherwise.
     dictionary: Dictionary | None = None
+    # `replacement_price` then buys a new release of the export in service, and the waiting one keeps waiting.
+    keeps_export: bool = False
 
 
 @dataclass(frozen=True)
@@ -96,9 +98,15 @@ class Add:
 
 @dataclass(frozen=True)
 class Retract:
-    """Stops offering a full export with its additions, or the cohort that contains an addition."""
+    """Stops offering a full export with its additions, or the cohort that contains an addition.
+
+    It also covers the entries with equal records.
+    """
 
     directory_name: str
+    # Of further entries that the steward means: those that have the same file's records in other columns.
+    copy_names: Collection[str] = ()
+    retraction_id: str = field(default_factory=lambda: secrets.token_hex(8))
 
 
 @dataclass(frozen=True)
@@ -120,8 +128,8 @@ class AdvanceDate:
     keys: SiteKeys
     # Returns None if the entry's files are lost.
     project_entry: Callable[[CohortEntry, tuple[str, ...]], Projection | None]
-    # Only for a further study: the price table of the default study.
-    site_table: PriceTable | None = None
+    # Only for a further study: the configuration of the default study.
+    site_config: SiteConfig | None = None
 
 
 @dataclass(frozen=True)
@@ -163,7 +171,8 @@ def list_decided_sections(command: Command) -> tuple[Section, ...]:
             return ("approval",)
         case Withdraw():
             return ("withdrawal",)
-        case Refresh() | Replace() | Add() | Retract() | DiscardConflictingSnapshot():
+        case Refresh() | Replace() | Add() | DiscardConflictingSnapshot():
             return ("records",)
-        case AdvanceDate():
+        # A merge applies each retraction to both sides, so it conflicts with no command.
+        case AdvanceDate() | Retract():
             return ()

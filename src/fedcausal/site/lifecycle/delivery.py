@@ -2,8 +2,11 @@
 
 import time
 from contextlib import ExitStack, suppress
+from typing import Literal
 
+from fedcausal.api.site_messages import Consent
 from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
+from fedcausal.site.publication.authorization import build_authority
 from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
@@ -17,22 +20,49 @@ _DELIVERY_TIMEOUT = 30.0
 _DELIVERY_CHECK_INTERVAL = 0.1
 
 
-def retract_offer(directory: SiteDirectory, retry_timeout: float, *, can_serve: bool) -> bool:
-    """Replace the coordinator's offer by an empty one, unless a running service sends the new one in time.
+# "current": the stored offer needed no change. "confirmed": the service has replaced it. "emptied": the study
+# lacks the site until the service sends an offer.
+Delivery = Literal["current", "confirmed", "emptied"]
 
-    Return whether it did. New graphs would otherwise use stored answers that the approval now withholds.
+
+def deliver_restriction(directory: SiteDirectory, retry_timeout: float, *, is_changed: bool) -> Delivery:
+    """Return once the stored offer permits nothing that the steward withholds, or raise FedcausalError.
+
+    New graphs would otherwise use the stored answers. With `is_changed`, even a permitted offer is replaced,
+    because a wider one may be in flight. Unless a running service sends the new offer, it is an empty one.
     """
-    with directory.hold_lock("ledger"), ExitStack() as stack:
-        link = stack.enter_context(open_link(directory, retry_timeout))
-        try:
-            stack.enter_context(directory.hold_lock("serve", should_wait=False))
-        except LockedError:
-            if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
-                return False
-        ReplicatedHistory(directory, link).put_offer(
-            lambda: build_empty_offer(directory.read_config(), directory.read_keys())
+    with open_link(directory, retry_timeout) as link:
+        if not is_changed and _is_permitted(directory, link.get_consent()):
+            return "current"
+        config = directory.read_config()
+        can_serve = not (
+            config.has_conflict or directory.list_missing_cohorts(config.list_required_entries())
         )
-        return True
+        with directory.hold_lock("ledger"), ExitStack() as stack:
+            try:
+                stack.enter_context(directory.hold_lock("serve", should_wait=False))
+            except LockedError:
+                if can_serve and _wait_for_restriction(directory, link, time.monotonic() + _DELIVERY_TIMEOUT):
+                    return "confirmed"
+            ReplicatedHistory(directory, link).put_offer(
+                lambda: build_empty_offer(directory.read_config(), directory.read_keys())
+            )
+        return "emptied"
+
+
+def _is_permitted(directory: SiteDirectory, consent: Consent) -> bool:
+    """A cohort's id covers its records, variables, minimum and population, so one test serves every rule."""
+    config = directory.read_config()
+    if consent.allows_evidence_bundles and not config.allows_evidence_bundles:
+        return False
+    if consent.cohort_ids is None:
+        # A coordinator of an earlier release names no cohort.
+        arguments = consent.variable_names, consent.allows_evidence_bundles, consent.population_names
+        return not (config.approval.restricts_consent(*arguments) if config.approval else any(arguments))
+    site_config = directory.site.read_config() if directory.is_further_study else None
+    return build_authority(config, directory.read_keys(), site_config).list_cohort_ids() >= set(
+        consent.cohort_ids
+    )
 
 
 def wait_for_delivery(directory: SiteDirectory, retry_timeout: float) -> bool:
@@ -74,14 +104,7 @@ def _wait_for_restriction(directory: SiteDirectory, link: CoordinatorLink, deadl
         directory.offer_request_path.touch()
         while True:
             has_new_offer = link.get_offer_tag() != earlier_tag
-            consent, approval = link.get_consent(), directory.read_config().approval
-            if (
-                has_new_offer
-                and approval
-                and not approval.restricts_consent(
-                    consent.variable_names, consent.allows_evidence_bundles, consent.population_names
-                )
-            ):
+            if has_new_offer and _is_permitted(directory, link.get_consent()):
                 return True
             if time.monotonic() >= deadline:
                 break

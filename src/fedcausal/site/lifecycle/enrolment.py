@@ -172,6 +172,13 @@ def withdraw_site(site_directory: Path, retry_timeout: float = 30.0) -> None:
         raise InputError(
             f"{local_status}. Repeat this command after the stop, and before the next start"
         ) from write_error
+    if isinstance(replicated.upload_error, InputError):
+        raise InputError(
+            "no new graph uses this site, but the coordinator has refused its copy of the command, so a "
+            "restore of the directory and the checkpoint would undo the withdrawal. Repeat this command, or "
+            f"ask the operator to run `fedcausal cluster revoke` for {config.site_name!r}. "
+            f"Cause: {replicated.upload_error}"
+        )
 
 
 def read_remaining_history(directory: SiteDirectory, site_name: str) -> History:

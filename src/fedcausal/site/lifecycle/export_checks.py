@@ -1,7 +1,7 @@
 """Refuses a frozen export that repeats a patient, or that drops records or columns by mistake."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
 
 import numpy as np
@@ -25,8 +25,9 @@ from fedcausal.ingest.validation.repeats import check_patient_count, check_repea
 from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.text_values import fold_column_name
-from fedcausal.site.lifecycle.state import CohortEntry, Snapshot, list_columns
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns
 from fedcausal.site.storage.cohort_files import (
+    can_compare_cohort,
     is_lost_cohort,
     read_hashes,
 )
@@ -73,12 +74,14 @@ def check_one_row_per_patient(
 def check_renamed_columns(directory: SiteDirectory, source: MappedSource) -> None:
     """Raise InputError if `source` ignores a column and lacks an approved variable of the earlier exports."""
     config = directory.read_config()
-    snapshot = config.newest_snapshot
-    if snapshot is None:
-        return
-    tables = open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.cohorts[-1]])
     absent_names = set(source.dictionary.names).difference(source.variable_names)
-    absent_names.intersection_update(*(table.variable_names for table in tables))
+    if snapshot := config.newest_snapshot:
+        tables = open_intact_cohorts(directory, [snapshot.cohorts[0], snapshot.cohorts[-1]])
+        absent_names.intersection_update(*(table.variable_names for table in tables) if tables else [()])
+    elif (corrected := config.corrected_entry) and config.approval:
+        absent_names.difference_update(corrected.omitted_names)
+    else:
+        return
     if config.approval:
         absent_names.intersection_update(config.approval.variable_names)
     ignored_columns = [
@@ -86,7 +89,7 @@ def check_renamed_columns(directory: SiteDirectory, source: MappedSource) -> Non
         for name in source.ignored_columns
         if not PATIENT_IDENTIFIER_NAME.fullmatch(fold_column_name(name))
     ]
-    if tables and absent_names and ignored_columns:
+    if absent_names and ignored_columns:
         raise InputError(
             f"{source.name} has no column for {', '.join(sorted(absent_names))}, which the snapshot has, and "
             f"these columns would be ignored: {', '.join(map(repr, ignored_columns))}. If one was renamed, "
@@ -105,15 +108,21 @@ def open_intact_cohorts(directory: SiteDirectory, cohorts: Sequence[CohortEntry]
 
 def has_same_records(directory: SiteDirectory, entry: CohortEntry, other: CohortEntry) -> bool:
     """Return whether the entries are equal in the columns that both have."""
-    if entry.content_digest == other.content_digest:
-        return True
+    return entry.content_digest == other.content_digest or has_equal_columns(
+        (directory, entry), (directory, other)
+    )
+
+
+def has_equal_columns(
+    *copies: tuple[SiteDirectory, CohortEntry], names: Collection[str] | None = None
+) -> bool:
+    """Return whether the copies are equal in those of `names` that all have. False if one is lost."""
     with suppress(CorruptCohortError):
-        table, other_table = directory.open_cohort(entry), directory.open_cohort(other)
-        names = sorted(set(table.variable_names).intersection(other_table.variable_names))
-        return table.row_count == other_table.row_count and (
-            compute_projection_digest(directory.get_cohort_path(entry), table, names)
-            == compute_projection_digest(directory.get_cohort_path(other), other_table, names)
-        )
+        tables = {item.get_cohort_path(entry): item.open_cohort(entry) for item, entry in copies}
+        columns = set.intersection(*(set(table.variable_names) for table in tables.values()))
+        shared_names = sorted(columns if names is None else columns.intersection(names))
+        if len({table.row_count for table in tables.values()}) == 1 and (shared_names or names is None):
+            return len({compute_projection_digest(*item, shared_names) for item in tables.items()}) == 1
     return False
 
 
@@ -136,13 +145,13 @@ def find_same_addition(
 
 
 def keep_additions(
-    directory: SiteDirectory, table: MappedSource, snapshot: Snapshot, earlier: Snapshot | None
+    directory: SiteDirectory, table: MappedSource, snapshot: Snapshot, config: SiteConfig
 ) -> Snapshot:
-    """Return `snapshot`, with the additions of `earlier` if that has the same full export.
+    """Return `snapshot`, with the additions of the newest one in `config` if that has the same full export.
 
     So a new dictionary or a new column removes no record. Raise InputError if records would be dropped.
     """
-    (entry,) = snapshot.cohorts
+    (entry,), earlier = snapshot.cohorts, config.newest_snapshot
     if earlier and not snapshot.extraction and has_same_records(directory, entry, earlier.cohorts[0]):
         first, *additions = earlier.cohorts
         columns, earlier_columns = (
@@ -164,14 +173,25 @@ def keep_additions(
                 )
                 for other in additions
             )
-            return replace(snapshot, cohorts=(entry, *kept))
+            dictionaries = tuple(item for item in earlier.list_dictionaries() if item != snapshot.dictionary)
+            return replace(snapshot, cohorts=(entry, *kept), addition_dictionaries=dictionaries)
     if earlier:
         _check_dropped_records(directory, entry, earlier)
+    elif config.corrected_entry and entry.row_count:
+        _check_record_count(entry, config.corrected_entry.row_count)
     if not entry.row_count:
         raise InputError(
             f"{entry.export_path or 'the export'} has no records; only --add and --replace accept that"
         )
     return snapshot
+
+
+def _check_record_count(entry: CohortEntry, earlier_count: int) -> None:
+    if 2 * entry.row_count < earlier_count:
+        raise InputError(
+            f"the export has {entry.row_count:,} records and would replace a snapshot of {earlier_count:,}; "
+            "pass --add if it holds only new patients, or --replace to delete the snapshot's records"
+        )
 
 
 def _check_dropped_records(directory: SiteDirectory, entry: CohortEntry, earlier: Snapshot) -> None:
@@ -180,11 +200,7 @@ def _check_dropped_records(directory: SiteDirectory, entry: CohortEntry, earlier
         other.row_count if is_lost_cohort(directory, other) else directory.open_cohort(other).row_count
         for other in earlier.cohorts
     )
-    if 2 * entry.row_count < (old_count := first_count + sum(added_counts)):
-        raise InputError(
-            f"the export has {entry.row_count:,} records and would replace a snapshot of {old_count:,}; "
-            "pass --add if it holds only new patients, or --replace to delete the snapshot's records"
-        )
+    _check_record_count(entry, first_count + sum(added_counts))
     lacks_additions = entry.row_count == first_count
     if any(added_counts) and not find_comparison_obstacle(directory, entry, earlier.cohorts, False):
         hashes = read_hashes(directory, entry)
@@ -212,7 +228,7 @@ def _count_shared_patients(
     others = [
         item
         for item in others
-        if _can_compare_identifiers(entry, item) and not is_lost_cohort(directory, item)
+        if _can_compare_identifiers(entry, item) and can_compare_cohort(directory, item)
     ]
     if not others:
         return 0
@@ -237,11 +253,11 @@ def find_comparison_obstacle(
     directory: SiteDirectory, entry: CohortEntry, others: Sequence[CohortEntry], is_known_disjoint: bool
 ) -> str:
     """Return why identifiers cannot show that `entry` is disjoint from `others`, as the end of a message."""
-    if lost := [other for other in others if is_lost_cohort(directory, other)]:
+    if lost := [other for other in others if not can_compare_cohort(directory, other)]:
         return (
             f", because {len(lost)} earlier cohorts are lost, such as that of "
-            f"{lost[0].export_path or time.ctime(lost[0].frozen_at)}; run `fedcausal site recover` first, or "
-            "take a new snapshot with --replace"
+            f"{lost[0].export_path or time.ctime(lost[0].frozen_at)}; run `fedcausal site recover` with "
+            "those exports first, or take a new snapshot of all patients with --replace"
         )
     if is_known_disjoint:
         return ""

@@ -1,6 +1,8 @@
 """The effect of AdvanceDate: it builds the price table, starts a waiting export, and counts additions."""
 
-from functools import partial
+import math
+from collections.abc import Sequence
+from functools import cache, partial
 
 from msgspec.structs import replace
 
@@ -34,21 +36,31 @@ _SIZE_FLOOR_SHARE = 1e-4
 
 
 def advance_calendar(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
-    config = replace(config, advanced_on=command.today, has_pending_decision=False)
-    export, approval = config.export, config.effective_approval
-    if export and config.waiting_snapshot is None and _is_outdated(export, config.approval, command):
+    site_config = command.site_config
+    config = replace(
+        config,
+        advanced_on=command.today,
+        has_pending_decision=False,
+        site_limit_digest=site_config.compute_limit_digest() if site_config else "",
+    )
+    export, approval = config.export, config.limit_approval(site_config)
+    if export and config.waiting_snapshot is None and _is_outdated(export, approval, command):
         config = replace(config, waiting_snapshot=export.valid_snapshot)
-    if approval is None:
+    if approval is None or config.effective_approval is None:
         return config
     if config.study_name != DEFAULT_STUDY:
-        config = _update_study_table(config, approval.options, command)
+        config = _update_study_table(config, config.effective_approval.options, command)
     elif config.table is None or config.table.options != approval.options:
         config = _rebuild_table(config, approval.options, command)
     waiting = config.waiting_snapshot
     if config.table and waiting and not config.list_changed_variables(waiting.dictionary):
-        config = _start_export(approve_dictionary(config, waiting.dictionary), approval, command)
+        config = _start_waiting_export(approve_dictionary(config, waiting.dictionary), approval, command)
+    if export and config.waiting_snapshot:
+        config = _release_export_again(config, export, approval, command)
     if config.waiting_snapshot is None:
         config = replace(config, replacement_price=None)
+    if config.export is None or approval.permits_export(config.export):
+        config = replace(config, restriction_price=None)
     if export := additions.get_extensible_export(config):
         return replace(config, export=additions.process_count_date(export, command.today, command.keys))
     return config
@@ -64,10 +76,14 @@ def approve_dictionary(config: SiteConfig, dictionary: Dictionary) -> SiteConfig
 
 def _is_outdated(export: Export, approval: Approval | None, command: AdvanceDate) -> bool:
     """Return whether its records may now give other cohort ids. They then wait as a refresh."""
-    return export.answer_scope != command.keys.answer_scope or (
-        approval is not None
-        and (export.approved_names, export.min_record_count)
-        != (approval.variable_names, approval.options.min_record_count)
+    return (
+        export.is_closed
+        or export.answer_scope != command.keys.answer_scope
+        or (
+            approval is not None
+            and (export.approved_names, export.min_record_count)
+            != (approval.variable_names, approval.options.min_record_count)
+        )
     )
 
 
@@ -84,19 +100,37 @@ def _get_size_price(options: BudgetOptions) -> Price:
 
 def _update_study_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
     """Follow the site's limits. The price changes only with the study's own `options`."""
-    if command.site_table is None:
+    if command.site_config is None or (site_table := command.site_config.table) is None:
         return config
     kept_rho = config.table.export_rho if config.table and config.table.options == options else 0.0
     epoch = get_epoch(command.today)
-    table = build_study_table(
-        command.site_table, config.study_name, options, kept_rho or options.export_rho, epoch
-    )
+    table = build_study_table(site_table, config.study_name, options, kept_rho or options.export_rho, epoch)
     # Another study can take the rest of the floor before this export has answered.
     if config.export and (
-        not kept_rho or find_exceeded_limit(table, command.charges, [config.export.reservation])
+        (not kept_rho and not _keeps_population_price(config.export, options, command))
+        or find_exceeded_limit(table, command.charges, [config.export.reservation])
     ):
         config = _restart_unreleased_export(config, command)
     return replace(config, table=table)
+
+
+def _keeps_population_price(export: Export, options: BudgetOptions, command: AdvanceDate) -> bool:
+    """Return whether a population has been charged for `export`, and `options` still permit its price.
+
+    Under a new reservation, its additions would get other ids, and the population would pay for them again.
+    """
+    reservation = export.reservation
+    committed_rho = math.fsum(sum_committed_rhos(command.charges, [reservation]).values())
+    return (
+        reservation.snapshot_index in _list_population_sources(command.charges)
+        and reservation.price.rho <= (options.export_rho or math.inf)
+        and committed_rho <= options.lifetime_rho
+    )
+
+
+def _list_population_sources(charges: Sequence[Charge]) -> set[int]:
+    selections = (charge.reservation.selection for charge in charges if charge.reservation)
+    return {selection.source_index for selection in selections if selection}
 
 
 def _restart_unreleased_export(config: SiteConfig, command: AdvanceDate) -> SiteConfig:
@@ -111,7 +145,8 @@ def _restart_unreleased_export(config: SiteConfig, command: AdvanceDate) -> Site
 
 
 def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceDate) -> SiteConfig:
-    config = _restart_unreleased_export(config, command)
+    if not (config.export and _keeps_population_price(config.export, options, command)):
+        config = _restart_unreleased_export(config, command)
     if config.size_charge is None:
         snapshot = config.newest_snapshot
         if not (projection := snapshot and command.project_entry(snapshot.cohorts[0], ())):
@@ -129,7 +164,8 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
     charges = [
         item for item in command.charges if (item.purpose, item.snapshot_index) != ("size", size_index)
     ]
-    committed_rhos = sum_committed_rhos([*charges, *filter(None, [config.size_charge])], ())
+    active = [config.export.reservation] if config.export else []
+    committed_rhos = sum_committed_rhos([*charges, *filter(None, [config.size_charge])], active)
     epoch = get_epoch(command.today)
     table = build_price_table(options, committed_rhos, config.noisy_record_count, epoch, config.table)
     return replace(config, table=table)
@@ -145,47 +181,124 @@ def _choose_price(table: PriceTable, replacement_price: Price | None, command: A
     )
 
 
-def _start_export(config: SiteConfig, approval: Approval, command: AdvanceDate) -> SiteConfig:
-    """Put the waiting export into service if its period includes it, or at the steward's price."""
-    snapshot, table, current, keys = config.waiting_snapshot, config.table, config.export, command.keys
-    assert snapshot and table
-    projection = command.project_entry(
-        snapshot.cohorts[0], list_columns(snapshot.dictionary, approval.variable_names)
-    )
-    if projection is None:
+def _start_waiting_export(config: SiteConfig, approval: Approval, command: AdvanceDate) -> SiteConfig:
+    """Put the waiting export into service if it is unchanged, if its period includes it, or at its price."""
+    snapshot, current = config.waiting_snapshot, config.export
+    assert snapshot
+    if (projection := _project_export(snapshot, approval, command)) is None:
         return config
     if current and (unchanged := _renew_export(current, snapshot, projection, approval, command)):
         # The offer must not show whether a waiting addition was dropped.
         has_retraction = unchanged.list_valid_cohorts() != current.list_valid_cohorts()
         previous = None if has_retraction else config.previous_export
         return replace(config, waiting_snapshot=None, export=unchanged, previous_export=previous)
-    if (price := _choose_price(table, config.replacement_price, command)) is None:
+    if export := _build_export(config, snapshot, approval, config.replacement_price, command):
+        return replace(_start_export(config, export, command), waiting_snapshot=None)
+    is_offered = (
+        current and approval.permits_export(current) and current.answer_scope == command.keys.answer_scope
+    )
+    if not (is_offered or config.restriction_price) and (
+        export := _build_closed_export(snapshot, projection, approval, command)
+    ):
+        return _start_export(config, export, command)
+    return config
+
+
+def _release_export_again(
+    config: SiteConfig, export: Export, approval: Approval, command: AdvanceDate
+) -> SiteConfig:
+    """Keep the records of `export` in service while another one waits, after a new table or a restriction."""
+    if config.export is None:
+        max_price = export.reservation.price
+    elif config.restriction_price and not approval.permits_export(config.export):
+        max_price = config.restriction_price
+    else:
         return config
+    # Another approved variable can be approved only as the waiting export defines it.
+    if names := tuple(name for name in export.variable_names if name in approval.variable_names):
+        approval = replace(approval, variable_names=names)
+        if released := _build_export(config, export.valid_snapshot, approval, max_price, command):
+            return _start_export(config, released, command)
+    return config
+
+
+def _project_export(snapshot: Snapshot, approval: Approval, command: AdvanceDate) -> Projection | None:
+    columns = list_columns(snapshot.dictionary, approval.variable_names)
+    return command.project_entry(snapshot.cohorts[0], columns)
+
+
+def _start_export(config: SiteConfig, export: Export, command: AdvanceDate) -> SiteConfig:
+    previous = _choose_previous_export(config, command)
+    if previous and previous.cohorts[0].cohort_id == export.cohorts[0].cohort_id:
+        previous = None
+    return replace(config, export=export, previous_export=previous)
+
+
+def _build_export(
+    config: SiteConfig, snapshot: Snapshot, approval: Approval, max_price: Price | None, command: AdvanceDate
+) -> Export | None:
+    """Return `snapshot` under a new reservation, or None if it has no price or has lost records."""
+    price = _choose_price(config.table, max_price, command) if config.table else None
+    if price is None or (projection := _project_export(snapshot, approval, command)) is None:
+        return None
     entries = []
     for entry in snapshot.cohorts:
         if (counted := command.project_entry(entry, ())) is None:
-            return config
+            return None
         entries.append(replace(entry, row_count=counted.row_count))
     index = config.find_unused_index(command.charges)
     reservation = Reservation(index, config.study_name, get_epoch(command.today), price)
     export = _describe_export(
         replace(snapshot, cohorts=(entries[0],)), projection, approval, reservation, command
     )
-    # Records that were released before keep their price, and so their id, their answers and their noise.
-    derive_id = partial(additions.derive_cohort_id, keys, export, projection.content_digest)
-    cohort_id = derive_id(price)
-    for charge in command.charges:
-        earlier = charge.reservation if charge.purpose == "count" else None
-        if earlier and charge.cohort_id == derive_id(earlier.price):
-            cohort_id, reservation = charge.cohort_id, earlier
-    export = replace(export, cohorts=(SealedCohort(cohort_id, (0,), command.today, reservation),))
-    export = replace(export, noisy_record_count=additions.count_entries(export, (0,), "entry 0", keys))
+    export = _seal_full_export(export, projection, command)
     for entry in entries[1:]:
-        export = additions.add_entry(export, entry, command.today, keys)
-    previous = _choose_previous_export(config, command)
-    if previous and previous.cohorts[0].cohort_id == cohort_id:
-        previous = None
-    return replace(config, waiting_snapshot=None, export=export, previous_export=previous)
+        export = additions.add_entry(export, entry, command.today, command.keys)
+    return export
+
+
+def _build_closed_export(
+    snapshot: Snapshot, projection: Projection, approval: Approval, command: AdvanceDate
+) -> Export | None:
+    """Return the full export of `snapshot` under the reservation that has released it, if there is one.
+
+    It needs no price. Additions need a new reservation, because that one's may have had the same patients.
+    """
+    entry = replace(snapshot.cohorts[0], row_count=projection.row_count)
+    unpriced = Reservation(0, DEFAULT_STUDY, 0, Price(0.0, 0.0))
+    export = _describe_export(replace(snapshot, cohorts=(entry,)), projection, approval, unpriced, command)
+    charges = _list_earlier_charges(export, projection, command)
+    if (earlier := _find_release(charges)) is None:
+        return None
+    return _seal_full_export(replace(export, reservation=earlier, is_closed=True), projection, command)
+
+
+def _list_earlier_charges(export: Export, projection: Projection, command: AdvanceDate) -> list[Charge]:
+    """Return the charges of the full export's records, under any price."""
+    derive_id = cache(partial(additions.derive_cohort_id, command.keys, export, projection.content_digest))
+    charges = (item for item in command.charges if item.purpose in ("schedule", "count"))
+    return [
+        item for item in charges if item.reservation and item.cohort_id == derive_id(item.reservation.price)
+    ]
+
+
+def _find_release(charges: Sequence[Charge]) -> Reservation | None:
+    return next((item.reservation for item in reversed(charges) if item.purpose == "count"), None)
+
+
+def _seal_full_export(export: Export, projection: Projection, command: AdvanceDate) -> Export:
+    """Records that were released before keep their id, and so their answers and their noise.
+
+    So do their populations, also if nothing else of the records was released.
+    """
+    charges, keys = _list_earlier_charges(export, projection, command), command.keys
+    reservation = _find_release(charges) or export.reservation
+    cohort_id = additions.derive_cohort_id(keys, export, projection.content_digest, reservation.price)
+    source_indices = _list_population_sources(command.charges)
+    source_id = next((item.cohort_id for item in charges if item.snapshot_index in source_indices), "")
+    cohort = SealedCohort(cohort_id, (0,), command.today, reservation, population_source_id=source_id)
+    export = replace(export, cohorts=(cohort,))
+    return replace(export, noisy_record_count=additions.count_entries(export, (0,), "entry 0", keys))
 
 
 def _describe_export(
@@ -208,6 +321,8 @@ def _renew_export(
 
     The additions that `snapshot` lacks are retracted.
     """
+    if export.is_closed:
+        return None
     first, entries = export.cohorts[0], {entry.directory_name: entry for entry in snapshot.cohorts[1:]}
     renewed = _describe_export(snapshot, projection, approval, export.reservation, command)
     cohort_id = additions.derive_cohort_id(
@@ -218,23 +333,26 @@ def _renew_export(
         return None
     absent = (index for index, entry in enumerate(added_entries, 1) if entry.directory_name not in entries)
     cohorts = (snapshot.cohorts[0], *(entries.get(entry.directory_name, entry) for entry in added_entries))
+    dictionaries = (*export.snapshot.list_dictionaries(), *snapshot.addition_dictionaries)
+    addition_dictionaries = tuple(item for item in dict.fromkeys(dictionaries) if item != snapshot.dictionary)
     return replace(
         export,
-        snapshot=replace(snapshot, cohorts=cohorts),
+        snapshot=replace(snapshot, cohorts=cohorts, addition_dictionaries=addition_dictionaries),
         approved_names=approval.variable_names,
         retracted_indices=tuple(sorted({*export.retracted_indices, *absent})),
     )
 
 
 def _choose_previous_export(config: SiteConfig, command: AdvanceDate) -> Export | None:
-    """Return the newest replaced export with its cohorts that have answered a plan, without entries."""
+    """Return the newest replaced export with its cohorts that have answered a plan."""
     answered_ids = {charge.cohort_id for charge in command.charges if charge.purpose in PLAN_ROUNDS}
     if (export := config.export) is None or export.cohorts[0].cohort_id not in answered_ids:
         return config.previous_export
-    answered = (cohort for cohort in export.list_valid_cohorts() if cohort.cohort_id in answered_ids)
+    answered = [cohort for cohort in export.list_valid_cohorts() if cohort.cohort_id in answered_ids]
+    entries = tuple(entry for cohort in answered for entry in export.list_entries(cohort))
     return replace(
         export,
-        snapshot=replace(export.snapshot, cohorts=()),
+        snapshot=replace(export.snapshot, cohorts=entries, addition_dictionaries=()),
         cohorts=tuple(replace(cohort, entry_indices=()) for cohort in answered),
         waiting=WaitingAdditions(),
         retracted_indices=(),

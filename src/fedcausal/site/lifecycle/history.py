@@ -39,7 +39,7 @@ class History(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         config, sections = apply_command(self.config, command), list_decided_sections(command)
         cohorts = [item.export and item.export.cohorts for item in (self.config, config)]
         # An AdvanceDate that seals no cohort can be lost in a merge, because the next one repeats its effect.
-        if (has_sealed := cohorts[0] != cohorts[1]) and not sections:
+        if (has_sealed := cohorts[0] != cohorts[1]) and isinstance(command, AdvanceDate):
             sections = ("records",)
         is_deferred = isinstance(command, Add) and not (has_sealed or command.is_public)
         entry = HistoryEntry(entry_id, type(command).__name__, created_at, sections, is_deferred)

@@ -1,11 +1,15 @@
 """Derives the exports of the approved populations from the export in service. No record is read."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import Selection
 from fedcausal.privacy.keys import SiteKeys
-from fedcausal.privacy.reservations import Reservation
+from fedcausal.privacy.reservations import Charge, Reservation
+from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.population import Population
 from fedcausal.protocol.population_definition import apply_population
 from fedcausal.site.lifecycle.additions import derive_cohort_id
 from fedcausal.site.lifecycle.state import Export, PopulationApproval, SiteConfig
@@ -42,9 +46,23 @@ def select_population(source: Export, approval: PopulationApproval, keys: SiteKe
     cohorts = (
         replace(
             cohort,
-            cohort_id=derive_cohort_id(keys, export, f"population of {cohort.cohort_id}", price),
+            cohort_id=derive_cohort_id(
+                keys, export, f"population of {cohort.population_source_id or cohort.cohort_id}", price
+            ),
             reservation=reserve_price(cohort.reservation),
         )
         for cohort in source.cohorts
     )
     return replace(export, cohorts=tuple(cohorts), reservation=reserve_price(source.reservation))
+
+
+def find_paid_price(config: SiteConfig, population: Population, charges: Sequence[Charge]) -> Price | None:
+    """Return the price at which `population` was last charged for the export in service, if it was."""
+    cohorts = config.export.cohorts[:1] if config.export else ()
+    source_ids = {key for cohort in cohorts for key in (cohort.cohort_id, cohort.population_source_id)}
+    source_indices = {charge.snapshot_index for charge in charges if charge.cohort_id in source_ids}
+    for reservation in filter(None, (charge.reservation for charge in reversed(charges))):
+        selection = reservation.selection
+        if selection and selection.population == population and selection.source_index in source_indices:
+            return reservation.price
+    return None

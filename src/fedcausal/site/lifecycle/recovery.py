@@ -3,6 +3,7 @@
 A directory from a backup is behind, and adopts the other copy. If the steward ran a command in it first, the
 histories have forked, and nothing shows the order of their commands. The merge then keeps each decision that
 only one side made, and never guesses between two that differ: it records a conflict for the steward.
+A retraction of either side holds for the records of both.
 """
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.site.lifecycle.history import IMPORT_NAME, MERGE_NAME, History, HistoryEntry
+from fedcausal.site.lifecycle.retractions import adopt_retractions
 from fedcausal.site.lifecycle.state import SECTION_FIELDS, Approval, Section, SiteConfig, Snapshot
 
 
@@ -28,11 +30,15 @@ def merge_histories(local: History, other: History | None) -> History:
     is_new_directory = (
         len(local_entries) == len(local.entries) and local.entries[0].command_name != IMPORT_NAME
     )
-    config, contested_sections = other.config, tuple(sorted(local_sections & other_sections))
+    local_config, config = (
+        adopt_retractions(local.config, other.config),
+        adopt_retractions(other.config, local.config),
+    )
+    contested_sections = tuple(sorted(local_sections & other_sections))
     for section in local_sections - other_sections:
-        config = _copy_section(local.config, config, section)
+        config = _copy_section(local_config, config, section)
     for section in contested_sections:
-        config = _merge_section(local.config, config, section, is_new_directory)
+        config = _merge_section(local_config, config, section, is_new_directory)
     entry_id = compute_digest(encode_canonical([local.compute_head_digest(), other.compute_head_digest()]))
     created_at = max(entry.created_at for entry in (*local_entries, *other_entries))
     merge_entry = HistoryEntry(entry_id[:16], MERGE_NAME, created_at, contested_sections)

@@ -28,19 +28,19 @@ from fedcausal.site.lifecycle.export_checks import (
     check_shared_identifiers,
     find_comparison_obstacle,
     find_same_addition,
+    has_equal_columns,
     has_same_records,
     keep_additions,
     open_intact_cohorts,
 )
-from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns
+from fedcausal.site.lifecycle.state import CohortEntry, SiteConfig, Snapshot, list_columns, list_shared_names
 from fedcausal.site.lifecycle.transitions import apply_command
 from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.cohort_files import (
-    IDENTIFIERS_FILE_NAME,
     change_cohorts,
     compute_identifier_digest,
 )
-from fedcausal.site.storage.directory import SiteDirectory
+from fedcausal.site.storage.directory import IDENTIFIERS_FILE_NAME, SiteDirectory
 
 OMOP_ADDITION_MESSAGE = (
     "an export from an OMOP study file has one cut-off date for all patients, so it takes no additions; "
@@ -95,14 +95,13 @@ def take_snapshot(
         while True:
             history, snapshot = directory.read_history(), Snapshot(dictionary, (entry,), extraction)
             if not may_shrink:
-                earlier = history.config.list_valid_snapshots()
                 is_repeat = [
                     item.extraction == extraction and has_same_records(directory, entry, item.cohorts[0])
-                    for item in earlier
+                    for item in history.config.list_valid_snapshots()
                 ]
                 if is_repeat == [True, False]:
                     return None
-                snapshot = keep_additions(directory, table, snapshot, earlier[-1] if earlier else None)
+                snapshot = keep_additions(directory, table, snapshot, history.config)
             if directory.commit_command(commands.Refresh(snapshot), expected=history):
                 return entry
 
@@ -151,24 +150,59 @@ def add_cohort(
         ):
             # Only the waiting export lacks these patients.
             entry, snapshots = same if same.content_digest == entry.content_digest else entry, [newest]
-        disjoint_names = set[str]()
+        disjoint_names, cause = set[str](), ""
         for snapshot in reversed(snapshots):
+            others = _list_compared_entries(directory, snapshot, newest)
             # An export in service that cannot be compared does not get the patients. The waiting one does.
-            if cause := find_comparison_obstacle(directory, entry, snapshot.cohorts, is_known_disjoint):
+            if cause := find_comparison_obstacle(directory, entry, others, is_known_disjoint):
                 if not disjoint_names:
                     raise InputError(f"cannot check that the cohort's patients are new{cause}")
                 continue
-            check_shared_identifiers(directory, table, entry, snapshot.cohorts)
+            check_shared_identifiers(directory, table, entry, others)
             disjoint_names.update(other.directory_name for other in snapshot.cohorts)
         if not is_trial:
             check_one_row_per_patient(table, directory.open_cohort(entry), earlier_records)
         command = commands.Add(entry, disjoint_names, get_today(), directory.read_keys())
+        _check_repeat_is_kept(directory, config, command, cause)
         if catch_up_history and _is_offered_next(directory, config, command):
             if catch_up_history():
                 raise OutdatedDirectoryError("the directory lacked earlier commands; repeat this one")
             command = dataclasses.replace(command, is_public=True)
         directory.commit_command(command)
         return entry
+
+
+def _list_compared_entries(
+    directory: SiteDirectory, snapshot: Snapshot, newest: Snapshot
+) -> list[CohortEntry]:
+    """Return the entries of `snapshot`. A repeat of its full export in `newest` supplies the identifiers."""
+    (first, *additions), repeat = snapshot.cohorts, newest.cohorts[0]
+    if repeat.has_identifiers and not first.has_identifiers:
+        names = list_shared_names(snapshot.dictionary, newest.dictionary)
+        if has_equal_columns((directory, first), (directory, repeat), names=names):
+            first = repeat
+    return [first, *additions]
+
+
+def _check_repeat_is_kept(
+    directory: SiteDirectory, config: SiteConfig, command: commands.Add, cause: str
+) -> None:
+    """Refuse an addition that only a waiting repeat of the export in service would take.
+
+    A running service would have merged the two, and refused it too. The repeat would now keep waiting, and
+    the offer would show that. `cause` is why the export in service cannot be compared, if it cannot.
+    """
+    export, extended = config.export, apply_command(config, command)
+    if export is None or config.waiting_snapshot is None or extended.export != export:
+        return
+    without, with_addition = (build_forecast(directory, item).config for item in (config, extended))
+    is_renewed = without.export and without.export.reservation == export.reservation
+    if is_renewed and with_addition.waiting_snapshot and not without.waiting_snapshot:
+        raise InputError(
+            f"cannot check that the cohort's patients are new{cause}"
+            if cause
+            else "the export in service cannot take these patients; freeze a full export"
+        )
 
 
 def _is_offered_next(directory: SiteDirectory, config: SiteConfig, command: commands.Add) -> bool:
@@ -203,4 +237,6 @@ def _freeze_entry(
             )
         ),
         row_count=records.row_count,
+        modified_at=table.provenance.modified_at,
+        sequence_number=len(directory.read_history().entries),
     )

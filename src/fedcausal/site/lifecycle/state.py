@@ -13,6 +13,7 @@ from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions, PriceTable
 from fedcausal.privacy.reservations import Charge, Reservation
 from fedcausal.protocol.dictionary import Dictionary, FollowUp, Variable
+from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
@@ -28,6 +29,13 @@ def list_columns(dictionary: Dictionary, variable_names: Iterable[str]) -> tuple
     """Return `variable_names` with the columns of follow-up time that they need, ascending."""
     names = set(variable_names)
     return tuple(sorted(names.union(dictionary.list_time_names(names))))
+
+
+def list_shared_names(dictionary: Dictionary, other: Dictionary) -> set[str]:
+    """Return the variables whose frozen values have the same meaning under both dictionaries."""
+    names = {item.name for item in set(dictionary.variables).intersection(other.variables)}
+    names.difference_update(item.name for item in set(dictionary.follow_ups) ^ set(other.follow_ups))
+    return names - (set(dictionary.dates) ^ set(other.dates))
 
 
 class PopulationApproval(_Record, frozen=True):
@@ -90,15 +98,34 @@ class CohortEntry(_Record, frozen=True):
     omitted_names: tuple[str, ...] = ()
     # Exact. An entry of a release before 0.8.0 has 0 until its export enters service.
     row_count: int = 0
+    # Of the export, as a Unix time. None for a database, and before release 0.11.0.
+    modified_at: float | None = None
+    # The length of the history when it was frozen, which orders entries without a clock. 0 before 0.11.0.
+    sequence_number: int = 0
+    # Columns that were frozen under another definition than its snapshot's. Their values count as missing.
+    hidden_names: tuple[str, ...] = ()
 
 
-class Snapshot(_Record, frozen=True):
+class Retraction(_Record, frozen=True):
+    # Of its command. Two copies of the directory can retract the same entry at different times.
+    retraction_id: str
+    entry: CohortEntry
+    # It was in service or waiting, so the next full export is its correction.
+    is_full_export: bool
+
+
+class Snapshot(_Record, frozen=True, omit_defaults=True):
     # As it was when the full export was frozen. A running site never takes one from the coordinator.
     dictionary: Dictionary
     # The full export, and then the additions. They are mutually disjoint.
     cohorts: tuple[CohortEntry, ...]
     # Only for an export from an OMOP study file, which takes no additions.
     extraction: Extraction | UnsetType = UNSET
+    # Those of the exports that have waited beside it. An addition is frozen under the newest dictionary.
+    addition_dictionaries: tuple[Dictionary, ...] = ()
+
+    def list_dictionaries(self) -> list[Dictionary]:
+        return [self.dictionary, *self.addition_dictionaries]
 
 
 class SealedCohort(_Record, frozen=True):
@@ -110,6 +137,10 @@ class SealedCohort(_Record, frozen=True):
     sealed_on: date
     # That of its export, unless the same records were released under an earlier one.
     reservation: Reservation
+    # Its part of `Export.noisy_record_count`. 0 for the full export, and before release 0.11.0.
+    noisy_record_count: int = 0
+    # The id that its records had, under another price, when a population was first charged for them.
+    population_source_id: str = ""
 
 
 class WaitingAdditions(_Record, frozen=True):
@@ -136,11 +167,19 @@ class Export(_Record, frozen=True):
     last_count_date: date = date.min
     # The number of count dates that have been processed.
     count_date_count: int = 0
-    # Of `cohorts`.
+    # Of `cohorts`, with the retracted ones.
     noisy_record_count: int = 0
     waiting: WaitingAdditions = WaitingAdditions()
     # Their identifiers stay known, so that their patients cannot be added, and charged, a second time.
     retracted_indices: tuple[int, ...] = ()
+    # It only repeats the release of an earlier reservation. Its snapshot also waits, and takes the additions.
+    is_closed: bool = False
+
+    @property
+    def valid_record_count(self) -> int:
+        """The noisy count of the cohorts that are not retracted."""
+        retracted = (item for item in self.cohorts if not self.is_valid_cohort(item))
+        return self.noisy_record_count - sum(item.noisy_record_count for item in retracted)
 
     @property
     def variable_names(self) -> tuple[str, ...]:
@@ -153,8 +192,14 @@ class Export(_Record, frozen=True):
         valid_entries = (entry for index, entry in entries if index not in self.retracted_indices)
         return replace(self.snapshot, cohorts=tuple(valid_entries))
 
+    def is_valid_cohort(self, cohort: SealedCohort) -> bool:
+        return set(cohort.entry_indices).isdisjoint(self.retracted_indices)
+
     def list_valid_cohorts(self) -> list[SealedCohort]:
-        return [item for item in self.cohorts if set(item.entry_indices).isdisjoint(self.retracted_indices)]
+        return list(filter(self.is_valid_cohort, self.cohorts))
+
+    def list_retracted_entries(self) -> list[CohortEntry]:
+        return [self.snapshot.cohorts[index] for index in self.retracted_indices]
 
     def list_entries(self, cohort: SealedCohort) -> list[CohortEntry]:
         return [self.snapshot.cohorts[index] for index in cohort.entry_indices]
@@ -182,13 +227,18 @@ class SiteConfig(_Record, frozen=True):
     waiting_snapshot: Snapshot | None = None
     # The most that the steward has agreed to pay for it, if its period already has an export.
     replacement_price: Price | None = None
+    # The same for a new release of `export`, which the approval does not permit, while the other one waits.
+    restriction_price: Price | None = None
     export: Export | None = None
-    # It has no entries and takes no charge. Its stored answers serve until the consortium changes its plan.
+    # It takes no charge. Its stored answers serve until the consortium changes its plan. Its cohorts have no
+    # entries, and its snapshot lists their deleted files only for a retraction.
     previous_export: Export | None = None
     # What an outdated copy of the directory froze, without knowing of `export` and `waiting_snapshot`.
     conflicting_snapshot: Snapshot | None = None
     # Of each dictionary whose definitions the steward has approved. A merge unites them.
     dictionary_digests: tuple[str, ...] = ()
+    # Oldest first. A merge unites them, and applies each to the records of both sides.
+    retractions: tuple[Retraction, ...] = ()
     table: PriceTable | None = None
     # Drawn once in the site's life to select the default calendar, and paid for by `size_charge`.
     noisy_record_count: int = 0
@@ -198,6 +248,8 @@ class SiteConfig(_Record, frozen=True):
     has_pending_decision: bool = False
     # A further study has a configuration of its own. Its budget is that of the default study's.
     study_name: str = DEFAULT_STUDY
+    # Only in a further study: the default study's `compute_limit_digest` at the last AdvanceDate.
+    site_limit_digest: str = ""
 
     @property
     def has_conflict(self) -> bool:
@@ -218,6 +270,20 @@ class SiteConfig(_Record, frozen=True):
     def newest_snapshot(self) -> Snapshot | None:
         return next(reversed(self.list_valid_snapshots()), None)
 
+    @property
+    def corrected_entry(self) -> CohortEntry | None:
+        """The retracted full export, while no other one is frozen. Its correction is compared with it."""
+        entries = (item.entry for item in reversed(self.retractions) if item.is_full_export)
+        return None if self.newest_snapshot else next(entries, None)
+
+    def replace_waiting_snapshot(self, snapshot: Snapshot | None) -> "SiteConfig":
+        """The export in service keeps the dictionary that a recovery of its additions may need."""
+        export, waiting = self.export, self.waiting_snapshot
+        if export and waiting and waiting.dictionary not in export.snapshot.list_dictionaries():
+            dictionaries = (*export.snapshot.addition_dictionaries, waiting.dictionary)
+            export = replace(export, snapshot=replace(export.snapshot, addition_dictionaries=dictionaries))
+        return replace(self, export=export, waiting_snapshot=snapshot)
+
     def find_unused_index(self, charges: Iterable[Charge]) -> int:
         """Return a snapshot index that is neither charged nor reserved.
 
@@ -234,24 +300,35 @@ class SiteConfig(_Record, frozen=True):
 
     def limit_to_site(self, site_config: "SiteConfig") -> "SiteConfig":
         """Return a further study's configuration as far as `site_config`, the default study's, permits it."""
-        own, shared = self.approval, site_config.approval
-        is_withdrawn = self.is_withdrawn or site_config.is_withdrawn
-        has_budget = site_config.table and not site_config.has_approval_conflict
-        if not (
-            own and shared and has_budget and self.cluster_fingerprint == site_config.cluster_fingerprint
-        ):
-            return replace(self, approval=None, is_withdrawn=is_withdrawn)
+        has_budget = site_config.approval and site_config.table and not site_config.has_approval_conflict
+        is_permitted = has_budget and self.cluster_fingerprint == site_config.cluster_fingerprint
+        return replace(
+            self,
+            approval=self.limit_approval(site_config) if is_permitted else None,
+            is_withdrawn=self.is_withdrawn or site_config.is_withdrawn,
+        )
+
+    def limit_approval(self, site_config: "SiteConfig | None") -> Approval | None:
+        """Return the approval with the options that bind every study. The default study passes None."""
+        own, shared = self.approval, site_config and site_config.approval
+        if not (own and shared):
+            return own
         options = replace(
             own.options,
             lifetime_rho=shared.options.lifetime_rho,
             min_record_count=max(own.options.min_record_count, shared.options.min_record_count),
         )
-        return replace(self, approval=replace(own, options=options), is_withdrawn=is_withdrawn)
+        return replace(own, options=options)
 
-    def is_advance_due(self, today: date, keys: SiteKeys) -> bool:
+    def compute_limit_digest(self) -> str:
+        """Return a digest of all that the calendar of a further study takes from this, the default one."""
+        return compute_digest(encode_canonical([self.table, self.approval and self.approval.options]))
+
+    def is_advance_due(self, today: date, keys: SiteKeys, site_config: "SiteConfig | None" = None) -> bool:
         export = None if self.waiting_snapshot else self.export
         has_other_scope = export is not None and export.answer_scope != keys.answer_scope
-        return self.advanced_on != today or self.has_pending_decision or has_other_scope
+        has_other_limits = bool(site_config and site_config.compute_limit_digest() != self.site_limit_digest)
+        return self.advanced_on != today or self.has_pending_decision or has_other_scope or has_other_limits
 
     def list_offered_exports(self, keys: SiteKeys) -> list[Export]:
         """Return the export in service and then the previous one, as far as the site may release them."""
@@ -321,6 +398,7 @@ SECTION_FIELDS: dict[Section, tuple[str, ...]] = {
     "records": (
         "waiting_snapshot",
         "replacement_price",
+        "restriction_price",
         "export",
         "previous_export",
         "conflicting_snapshot",

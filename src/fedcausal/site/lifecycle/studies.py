@@ -1,13 +1,15 @@
-"""Creates and repairs the directory of a further study."""
+"""Lists a site's further studies, and creates and repairs their directories."""
 
+from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.study_names import DEFAULT_STUDY
+from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.study_names import DEFAULT_STUDY, MAX_FURTHER_STUDY_COUNT, is_study_name
 from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.enrolment import read_remaining_history
 from fedcausal.site.service.coordinator_link import CoordinatorLink
+from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.checkpoint import Checkpoint, write_checkpoint
 from fedcausal.site.storage.directory import SiteDirectory, append_command
 
@@ -32,6 +34,25 @@ def join_study(site_directory: Path, study_name: str) -> SiteDirectory:
             )
     prepare_study_directory(directory)
     return directory
+
+
+def fetch_bound_studies(directory: SiteDirectory, retry_timeout: float) -> list[SiteDirectory]:
+    """Return `directory`, and if it is the whole site's, the further studies of which the site is a member.
+
+    The coordinator names them, because it holds a study's offer also if the study's directory is lost.
+    """
+    if directory.is_further_study:
+        return [directory]
+    names: Sequence[str] | None = None
+    # A coordinator of an earlier release cannot tell.
+    with open_link(directory, retry_timeout) as link, suppress(NotFoundError):
+        names = link.get_consent().study_names
+    names = [name for name in names or directory.list_study_names() if name != DEFAULT_STUDY]
+    studies = list(map(directory.select_study, filter(is_study_name, names[:MAX_FURTHER_STUDY_COUNT])))
+    for study in studies:
+        if not study.config_path.exists():
+            prepare_study_directory(study)
+    return [directory, *studies]
 
 
 def prepare_study_directory(directory: SiteDirectory) -> None:

@@ -3,10 +3,19 @@
 from msgspec.structs import replace
 
 from fedcausal.privacy.prices import MIN_LIFETIME_RHO
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import additions, commands
 from fedcausal.site.lifecycle.exports import advance_calendar, approve_dictionary
-from fedcausal.site.lifecycle.state import SiteConfig, Snapshot
+from fedcausal.site.lifecycle.retractions import retract_records
+from fedcausal.site.lifecycle.state import (
+    CohortEntry,
+    Export,
+    SiteConfig,
+    Snapshot,
+    list_columns,
+    list_shared_names,
+)
 
 
 def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
@@ -32,14 +41,14 @@ def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
             return replace(config, is_withdrawn=True)
         case commands.Refresh(snapshot):
             return _record_decision(
-                config, waiting_snapshot=snapshot, replacement_price=None, conflicting_snapshot=None
+                config.replace_waiting_snapshot(snapshot), replacement_price=None, conflicting_snapshot=None
             )
         case commands.Replace(price):
             return _record_decision(config, replacement_price=price)
         case commands.Add():
             return _add_entry(config, command)
-        case commands.Retract(directory_name):
-            return _retract_entry(config, directory_name)
+        case commands.Retract(directory_name, copy_names, retraction_id):
+            return _record_decision(retract_records(config, {directory_name, *copy_names}, retraction_id))
         case commands.AdvanceDate():
             return advance_calendar(config, command)
         case commands.DiscardConflictingSnapshot():
@@ -67,8 +76,11 @@ def _approve_study(config: SiteConfig, command: commands.Approve) -> SiteConfig:
         approved_follow_ups=tuple(filter(None, follow_ups)),
         has_approval_conflict=False,
         is_withdrawn=False,
-        replacement_price=command.replacement_price or config.replacement_price,
     )
+    if command.keeps_export:
+        config = replace(config, restriction_price=command.replacement_price)
+    elif command.replacement_price:
+        config = replace(config, replacement_price=command.replacement_price)
     return approve_dictionary(config, command.dictionary) if command.dictionary else config
 
 
@@ -95,30 +107,28 @@ def _add_entry(config: SiteConfig, command: commands.Add) -> SiteConfig:
         raise InputError("the site has no export to add to at the approved price; freeze a full export")
     if not is_disjoint(newest):
         raise InputError("another copy of the site has changed the snapshot meanwhile; repeat the command")
-    # The entry's codes have the meaning that the newest dictionary gives them.
-    if export and is_disjoint(export.snapshot) and set(export.variables) <= set(newest.dictionary.variables):
-        config = replace(
-            config, export=additions.add_entry(export, command.entry, command.today, command.keys)
-        )
+    if export and is_disjoint(export.snapshot):
+        entry = _adapt_entry(command.entry, newest.dictionary, export)
+        if entry is not None:
+            config = replace(config, export=additions.add_entry(export, entry, command.today, command.keys))
     return replace(config, waiting_snapshot=waiting and additions.append_entry(waiting, command.entry))
 
 
-def _retract_entry(config: SiteConfig, directory_name: str) -> SiteConfig:
-    def find_index(snapshot: Snapshot | None) -> int | None:
-        entries = enumerate(snapshot.cohorts if snapshot else ())
-        return next((index for index, entry in entries if entry.directory_name == directory_name), None)
+def _adapt_entry(entry: CohortEntry, dictionary: Dictionary, export: Export) -> CohortEntry | None:
+    """Return `entry`, which was frozen under `dictionary`, as an addition to `export`.
 
-    export, waiting = config.export, config.waiting_snapshot
-    export_index, waiting_index = find_index(export.snapshot if export else None), find_index(waiting)
-    if export_index is None and waiting_index is None:
-        raise InputError(f"the manifest has no cohort {directory_name!r}")
-    if waiting and waiting_index is not None:
-        entries = (*waiting.cohorts[:waiting_index], *waiting.cohorts[waiting_index + 1 :])
-        config = replace(
-            config, waiting_snapshot=replace(waiting, cohorts=entries) if waiting_index else None
-        )
-    if export and export_index is not None:
-        export = replace(export, retracted_indices=tuple(sorted({*export.retracted_indices, export_index})))
-        # The previous export does not return to service: it has records that were corrected or deleted.
-        config = replace(config, export=export if export_index else None, previous_export=None)
-    return _record_decision(config)
+    Its codes have the meaning that `dictionary` gives them, so a variable that is defined otherwise there is
+    missing in `export`. Return None if that leaves none of the export's variables.
+    """
+    if (own := export.snapshot.dictionary) == dictionary:
+        return entry
+    columns, own_columns = (set(list_columns(item, item.names)) for item in (dictionary, own))
+    changed_names = set(own.names).difference(list_shared_names(own, dictionary))
+    if changed_names.issuperset(export.variable_names):
+        return None
+    omitted_names = (own_columns - columns).union(entry.omitted_names)
+    return replace(
+        entry,
+        omitted_names=tuple(sorted(omitted_names)),
+        hidden_names=tuple(sorted(changed_names - omitted_names)),
+    )

@@ -1,5 +1,6 @@
 """Decides which charges a site may commit. Every release passes through here, whatever its query kind."""
 
+import dataclasses
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -18,7 +19,7 @@ from fedcausal.privacy.reservations import (
 )
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.privacy.study_charges import choose_population_index, find_exceeded_limit
-from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, Price, Purpose
+from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, QUERY_ROUNDS, Price, Purpose
 from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 
@@ -100,6 +101,44 @@ def build_authority(config: SiteConfig, keys: SiteKeys, site_config: SiteConfig 
     return Authority(config, config.list_offered_exports(keys), False, populations, site_config)
 
 
+def can_pay_cohort(authority: Authority, charges: Sequence[Charge], cohort: SealedCohort) -> bool:
+    """Return whether the lifetime budget has room for all rounds of `cohort`, of the export in service."""
+    reservation, approval = cohort.reservation, authority.config.approval
+    other_rho = compose_charges(
+        item for item in charges if item.snapshot_index != reservation.snapshot_index
+    ).rho
+    lifetime_rho = approval.options.lifetime_rho if approval else 0.0
+    return (other_rho + reservation.price.rho) / ROUNDING_FACTOR <= lifetime_rho
+
+
+def exclude_unaffordable_additions(authority: Authority, charges: Sequence[Charge]) -> Authority:
+    """Omit the additions that a lowered budget cannot pay, so that the other cohorts stay in service."""
+    if not authority.exports:
+        return authority
+    cohorts, paid_keys = authority.exports[0].cohorts, {(item.cohort_id, item.purpose) for item in charges}
+    # An addition that has paid these needs no more than the full export does.
+    rounds = {"count", *(name for name in QUERY_ROUNDS if (cohorts[0].cohort_id, name) in paid_keys)}
+    indices = {
+        index
+        for index, cohort in enumerate(cohorts[1:], 1)
+        if any((cohort.cohort_id, name) not in paid_keys for name in rounds)
+    }
+    # All additions have the same reservation.
+    if not indices or can_pay_cohort(authority, charges, cohorts[-1]):
+        return authority
+
+    def exclude_cohorts(export: Export) -> Export:
+        kept = tuple(item for index, item in enumerate(export.cohorts) if index not in indices)
+        excluded_count = sum(export.cohorts[index].noisy_record_count for index in indices)
+        return replace(export, cohorts=kept, noisy_record_count=export.noisy_record_count - excluded_count)
+
+    return dataclasses.replace(
+        authority,
+        exports=[exclude_cohorts(authority.exports[0]), *authority.exports[1:]],
+        populations=list(map(exclude_cohorts, authority.populations)),
+    )
+
+
 def authorize_offers(authority: Authority, charges: Sequence[Charge]) -> list[Charge]:
     """Return the unpaid charges for the noisy counts that the offer depends on, or raise RefusalError.
 
@@ -107,7 +146,8 @@ def authorize_offers(authority: Authority, charges: Sequence[Charge]) -> list[Ch
     """
     if not authority.exports:
         return []
-    export, size_charge = authority.exports[0], authority.config.size_charge
+    export = exclude_unaffordable_additions(authority, charges).exports[0]
+    size_charge = authority.config.size_charge
     reservation = export.reservation
     price = get_round_price(reservation.price, "schedule", export.min_record_count)
     query_id = f"schedule {reservation.snapshot_index}"
@@ -265,7 +305,11 @@ def _check_ledger_limits(authority: Authority, charges: Sequence[Charge], unpaid
     """
     combined, approval = [*charges, *unpaid], authority.config.approval
     lifetime_rho = approval.options.lifetime_rho if approval else 0.0
-    _check_limit("the lifetime rho", compose_charges(combined).rho, lifetime_rho)
+    # Under a lowered budget, the patients of another cohort may have paid more already.
+    if compose_charges(combined).rho / ROUNDING_FACTOR > lifetime_rho:
+        for index, cohort_id in {(charge.snapshot_index, charge.cohort_id) for charge in unpaid}:
+            own = (item for item in combined if item.snapshot_index != index or item.cohort_id == cohort_id)
+            _check_limit("the lifetime rho", compose_charges(own).rho, lifetime_rho)
     for epoch in {charge.reservation.epoch for charge in unpaid if charge.reservation}:
         total = compose_charges(
             item for item in combined if item.reservation and item.reservation.epoch == epoch

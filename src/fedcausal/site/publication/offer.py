@@ -15,6 +15,7 @@ from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 from fedcausal.site.publication.authorization import (
     Authority,
     compute_remaining_fit_price,
+    exclude_unaffordable_additions,
     find_population_refusal,
 )
 from fedcausal.transport.credentials import get_public_key
@@ -38,6 +39,7 @@ def build_empty_offer(config: SiteConfig, keys: SiteKeys) -> Offer:
 
 def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys) -> Offer:
     """The offer may leave the site only after the charges of `authorize_offers` are committed."""
+    authority = exclude_unaffordable_additions(authority, charges)
     config, table = authority.config, authority.config.table
     offer = replace(build_empty_offer(config, keys), status=authority.status)
     if authority.has_missing_records:
@@ -53,7 +55,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
         for item in authority.populations
     )
     refresh_epoch = table.get_first_epoch(table.get_period(export.reservation.epoch) + 1)
-    is_count_gated = export.noisy_record_count < get_min_cohort_size(export, 0)
+    is_count_gated = export.valid_record_count < get_min_cohort_size(export, 0)
     return replace(
         offer,
         cohorts=current.cohorts,
@@ -65,7 +67,7 @@ def build_offer(authority: Authority, charges: Sequence[Charge], keys: SiteKeys)
             for item in (*offered_exports, *(population.export for population in populations))
             for cohort in item.cohorts
         },
-        noisy_record_count=0 if is_count_gated else export.noisy_record_count,
+        noisy_record_count=0 if is_count_gated else export.valid_record_count,
         dictionary_digests=config.dictionary_digests,
         refresh_epoch=refresh_epoch if refresh_epoch < table.end_epoch else None,
         is_one_off=table.options.is_one_off,
@@ -84,4 +86,4 @@ def describe_cohort(export: Export, cohort: SealedCohort) -> Cohort:
 def _describe_export(export: Export) -> OfferedExport:
     cohorts = tuple(describe_cohort(export, cohort) for cohort in export.list_valid_cohorts())
     definitions = export.snapshot.dictionary.select_definitions(export.variable_names)
-    return OfferedExport(cohorts, definitions, export.cohorts[-1].sealed_on)
+    return OfferedExport(cohorts, definitions, export.list_valid_cohorts()[-1].sealed_on)

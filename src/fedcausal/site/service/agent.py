@@ -166,6 +166,9 @@ class SiteAgent:
         try:
             if not self._publisher.publish_offer():
                 # The leader ignores the offer of a site without its records while another copy polls.
+                # The further studies have records of their own, and only a poll would otherwise list them.
+                if study_names := self._link.get_consent().study_names:
+                    self._set_studies(study_names)
                 self._stop_event.wait(POLL_DURATION)
                 return
             held_ids, history_digest = self._held_batches.list_ids(), self._publisher.history_digest

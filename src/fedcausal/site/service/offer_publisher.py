@@ -112,7 +112,8 @@ class OfferPublisher:
 
     def _advance_calendar(self) -> None:
         """Start a waiting export and count the additions, on each new day and after a steward's command."""
-        if not self._loader.get_authority().config.is_advance_due(get_today(), self._keys):
+        authority = self._loader.get_authority()
+        if not authority.config.is_advance_due(get_today(), self._keys, authority.site_config):
             return
         # Another copy of the site may have advanced its calendar, or made charges.
         self._history.synchronize()

@@ -72,7 +72,7 @@ def serve_site(site_directory: Path, stop_event: threading.Event, thread_count: 
             partial(_serve_further_study, directory, replicated_ledger, thread_count)
         )
         stack.callback(supervisor.stop, _STOP_TIMEOUT)
-        # The default study's polls update this list, and it sends none while it lacks its records.
+        # The default study's agent updates this list.
         supervisor.set_studies(directory.list_study_names())
         _run_agent(
             directory, link, history, replicated_ledger, thread_count, stop_event, supervisor.set_studies

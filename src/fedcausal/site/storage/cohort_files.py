@@ -7,14 +7,13 @@ from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
 
-from fedcausal.ingest.table import CohortTable, Column, ConcatenatedTable
+from fedcausal.ingest.table import CohortTable, Column, ConcatenatedTable, ProjectedTable
 from fedcausal.ingest.validation.identifiers import Hashes, read_identifier_hashes
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import FedcausalError
 from fedcausal.site.lifecycle.state import CohortEntry, Export, SealedCohort, list_columns
 from fedcausal.site.storage.directory import LockedError, SiteDirectory
 
-IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # A complete cohort, or the staging directory of an interrupted freeze.
 _COHORT_DIRECTORY_NAME = re.compile(r"[0-9a-f]{16}|\.[0-9a-f]{16}\..*\.incomplete")
 
@@ -37,15 +36,22 @@ def open_sealed_cohort(directory: SiteDirectory, export: Export, cohort: SealedC
     entries, dictionary = export.list_entries(cohort), export.snapshot.dictionary
     if cohort.entry_indices == (0,):
         return directory.open_cohort(entries[0])
-    tables = [
-        directory.open_cohort(entry) if len(entries) == 1 else _ReopenedTable(directory, entry)
-        for entry in entries
-    ]
+    tables: list[CohortTable] = []
+    for entry in entries:
+        table = directory.open_cohort(entry) if len(entries) == 1 else _ReopenedTable(directory, entry)
+        names = tuple(name for name in table.variable_names if name not in entry.hidden_names)
+        tables.append(ProjectedTable(table, names) if entry.hidden_names else table)
     return ConcatenatedTable(tables, dictionary, list_columns(dictionary, export.variable_names))
 
 
 def read_hashes(directory: SiteDirectory, entry: CohortEntry) -> Hashes:
-    return read_identifier_hashes(directory.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME)
+    path = directory.get_identifier_path(entry)
+    return read_identifier_hashes(path if path.exists() else directory.find_identifier_copy(entry) or path)
+
+
+def can_compare_cohort(directory: SiteDirectory, entry: CohortEntry) -> bool:
+    """Return whether new patients can be checked against it. A retracted addition needs only its hashes."""
+    return not is_lost_cohort(directory, entry) or directory.find_identifier_copy(entry) is not None
 
 
 def is_lost_cohort(directory: SiteDirectory, entry: CohortEntry) -> bool:
@@ -53,7 +59,7 @@ def is_lost_cohort(directory: SiteDirectory, entry: CohortEntry) -> bool:
     try:
         directory.open_cohort(entry)
         if entry.has_identifiers:
-            read_hashes(directory, entry)
+            read_identifier_hashes(directory.get_identifier_path(entry))
     except FedcausalError:
         return True
     return False

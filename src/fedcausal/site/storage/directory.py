@@ -37,6 +37,7 @@ from fedcausal.site.storage.systemd_credential import locate_credential
 from fedcausal.transport.connection import Credential, read_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint, get_public_key
 
+IDENTIFIERS_FILE_NAME = "identifiers.bin"
 # Such a file is a Withdraw command that a full disk kept out of site.json. Its name is the entry id.
 _WITHDRAWAL_PREFIX = "withdrawn-"
 _STUDIES_DIRECTORY_NAME = "further-studies"
@@ -127,6 +128,15 @@ class SiteDirectory:
 
     def get_cohort_path(self, entry: CohortEntry) -> Path:
         return self.cohorts_directory / entry.directory_name
+
+    def get_identifier_path(self, entry: CohortEntry) -> Path:
+        return self.get_cohort_path(entry) / IDENTIFIERS_FILE_NAME
+
+    def find_identifier_copy(self, entry: CohortEntry) -> Path | None:
+        """Return the copy of a retracted addition's identifier hashes beside the steward's checkpoint."""
+        checkpoint_path = self.read_config().checkpoint_path
+        path = _get_retraction_directory(checkpoint_path) / entry.directory_name if checkpoint_path else None
+        return path if path and path.exists() else None
 
     def open_cohort(self, entry: CohortEntry) -> FrozenTable:
         table = open_cohort(path := self.get_cohort_path(entry))
@@ -282,6 +292,20 @@ class SiteDirectory:
             with suppress(OSError, FedcausalError):
                 if steward_path := history.config.checkpoint_path:
                     update_checkpoint(Path(steward_path), read_checkpoint(Path(steward_path)))
+                    self._copy_retracted_identifiers(history.config, _get_retraction_directory(steward_path))
+
+    def _copy_retracted_identifiers(self, config: SiteConfig, target: Path) -> None:
+        """Later additions are checked against them, and the steward need not keep a wrong export."""
+        entries = config.export.list_retracted_entries() if config.export else []
+        for entry in entries:
+            source, copy = self.get_identifier_path(entry), target / entry.directory_name
+            if source.exists() and not copy.exists():
+                target.mkdir(mode=0o700, exist_ok=True)
+                write_atomically(copy, source.read_bytes(), mode=0o600)
+        # A directory that has yet to catch up lists none of the copies.
+        for path in target.glob("*") if config.export else ():
+            if path.name not in {entry.directory_name for entry in entries}:
+                path.unlink()
 
     def _read_config_file(self) -> History:
         content = self.read_config_content()
@@ -371,6 +395,10 @@ class SiteDirectory:
             except BlockingIOError as error:
                 raise LockedError(f"another `fedcausal site {purpose}` is running in {path}") from error
             yield
+
+
+def _get_retraction_directory(checkpoint_path: str) -> Path:
+    return Path(f"{checkpoint_path}+retracted")
 
 
 def _compute_key_fingerprint(keys: SiteKeys) -> str:
