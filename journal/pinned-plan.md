@@ -24,7 +24,7 @@ site is pending and the plan is complete. `searches/attempt.py` then runs the wo
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Which knowledge does a plan use? | The dictionary's tiers and declarations | The official settings: the official graph would depend on whether an exploratory search, or other settings, came first |
-| How many new exports give a new plan? | The default quorum, 80% | The official quorum: at 10% each refresh would start a plan that no other cohort answers, and at 100% one late steward would block it |
+| How many new exports give a new plan? | The default quorum, 80%. Since 0.11.0 [half, over any time](plans-that-no-longer-fit.md) | The official quorum: at 10% each refresh would start a plan that no other cohort answers, and at 100% one late steward would block it |
 | Which quorum does a derivation need? | The official one and the search's own | The official one for every roster: an exploratory search with a lower quorum would pause although its plan exists |
 | A site changes its cohorts during a derivation or a search | The search prepares a new roster, at most 3 times for one site | Dropping the site from the roster: a second path, with its own quorum check. With stored answers, a new preparation takes one pass |
 | A proposed dictionary in the state | None | A second digest, switched by `PublishGraph`. The official roster already has it, also in a state of an earlier format |

@@ -8,6 +8,7 @@ from fedcausal.coordinator.state.commands.searches import DeleteSearch
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.settings import Quorum
+from testbed.coordinator_cluster import wait_until
 from testbed.scripted_site import DICTIONARY, create_table
 from tests.coordinator.test_bundles import download_bundle
 from tests.coordinator.test_roster_life_cycle import check_graph, read_roster, script_plan_work, start_sites
@@ -88,3 +89,35 @@ def test_paused_search_runs_again_while_the_sites_answer_the_plan(cluster, creat
     site.lifetime_rho = 2.0
     site.send_offer()
     assert cluster.wait_for_state(search_id, "running").pause_reason == ""
+
+
+def test_site_that_rejoins_after_two_new_plans_keeps_its_answers(sites, run_search):
+    start_sites(sites)
+    _, first = run_search(sites)
+    sites[4].send_offer("withdrawn")
+    for row_count in (9000, 8000):
+        for index, site in enumerate(sites[:4]):
+            refresh_site(site, create_table(index, row_count))
+        run_search(sites, {sites[4].name: "withdrawn"})
+    sites[4].send_offer()
+    graph, last = run_search(sites)
+    assert last.sites[4] == first.sites[4] and last.earlier_plans == (first.plan,)
+    assert any(f"{sites[4].name!r} have answered an earlier query plan" in note for note in graph.notes)
+
+
+def test_exploratory_search_derives_no_plan_without_a_site_that_the_official_one_awaits(cluster, sites):
+    sites[0].choose_action = lambda batch: "hold"
+    start_sites(sites)
+    official_id = cluster.submit_search(site_timeout=600)
+    wait_until(lambda: cluster.get_status(official_id).progress.pending_sites == (sites[0].name,))
+    search_id = cluster.submit_search(kind="exploratory", site_timeout=0.5)
+
+    def has_stopped_waiting():
+        status = cluster.get_status(search_id)
+        return status.state != "queued" and status.progress.phase and not status.progress.pending_sites
+
+    wait_until(has_stopped_waiting)
+    sites[0].choose_action = lambda batch: "answer"
+    roster = read_roster(cluster, cluster.wait_for_graph(official_id))
+    assert [len(item.sources) for item in roster.plan.rounds] == [5, 5]
+    cluster.wait_for_graph(search_id)

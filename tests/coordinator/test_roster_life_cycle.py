@@ -383,7 +383,10 @@ def test_dictionary_in_service_serves_until_a_quorum_has_approved_the_new_one(cl
     api.SET_DICTIONARY.call(cluster.admin, extended)
     try:
         for site in sites[:4]:
-            assert cluster.wait_for_graph(cluster.submit_search()) == first
+            graph = cluster.wait_for_graph(cluster.submit_search())
+            [note] = set(graph.notes) - set(first.notes)
+            assert "has a newer dictionary" in note
+            assert replace(graph, notes=first.notes, site_records=first.site_records) == first
             site.set_tables(*site.tables, dictionary=extended)
             site.send_offer()
         graph = check_graph(cluster, cluster.submit_search(), sites, {sites[4].name: "not_approved"})

@@ -266,3 +266,56 @@ def test_plan_uses_all_records_while_a_failed_site_cannot_sample(can_sample, rec
     consortium = FakeConsortium()
     consortium.sites["a"].record_count, consortium.sites["e"].can_sample = record_count, can_sample
     assert bool(consortium.collect_roster({"e"}).plan.uses_all_records) == expected
+
+
+@pytest.mark.parametrize("groups", [("abcd", "ef"), ("ab", "cd", "ef"), ("abc", "def"), tuple("abcdef")])
+def test_plan_is_renewed_however_the_refreshes_are_spread(groups):
+    consortium = FakeConsortium("abcdef")
+    consortium.collect_roster()
+    for year in (2028, 2029, 2030):
+        for month, names in enumerate(groups, 2):
+            consortium.refresh_sites(names, date(year, month, 20))
+            roster = consortium.collect_roster()
+        source_ids = [site.cohorts[0].cohort_id for site in roster.plan.rounds[0].sources]
+        assert sum(str(year) in cohort_id for cohort_id in source_ids) >= 4
+        # No plan keeps its predecessors in the roster.
+        assert len(roster.earlier_plans) < len(collect_query_ids(roster))
+
+
+def test_correction_of_a_retracted_export_gets_a_new_plan(consortium):
+    first, charges = consortium.collect_roster(), consortium.list_charges("bcde")
+    consortium.sites["a"].exports.clear()
+    consortium.refresh_sites("a", date(2027, 1, 21))
+    roster = consortium.collect_roster()
+    assert (roster.plan.base, roster.earlier_plans) == (None, (first.plan,))
+    assert roster.sites[1:] == first.sites[1:] and consortium.list_charges("bcde") == charges
+    assert roster.list_outside_contributors() == ["a"]
+
+
+def test_removed_variable_leaves_the_answers_to_its_plan():
+    consortium = FakeConsortium()
+    for site in consortium.sites.values():
+        site.dictionaries.append(EXTENDED_DICTIONARY)
+    consortium.dictionary = EXTENDED_DICTIONARY
+    consortium.sites["a"].refresh(date(2027, 1, 21), EXTENDED_DICTIONARY)
+    first, charges = consortium.collect_roster(), consortium.list_charges("bcde")
+    consortium.dictionary = DICTIONARY
+    assert consortium.collect_roster().sites == first.sites[1:]
+    # No site can answer a query that names the removed variable.
+    consortium.refresh_sites("a", date(2027, 2, 1))
+    roster = consortium.collect_roster()
+    assert (roster.plan.base, roster.plan.variables) == (first.plan, DICTIONARY.variables)
+    assert roster.sites[1:] == first.sites[1:] and consortium.list_charges("bcde") == charges
+
+
+def test_extension_ends_with_the_only_cohort_that_answered_it(consortium):
+    consortium.dictionary = EXTENDED_DICTIONARY
+    consortium.sites["f"] = joiner = FakeSite("f").refresh(START_DATE, EXTENDED_DICTIONARY)
+    for site in consortium.sites.values():
+        site.dictionaries.append(EXTENDED_DICTIONARY)
+    extended = consortium.collect_roster()
+    consortium.plans = consortium.plans[-1:]
+    del consortium.sites["f"]
+    assert consortium.collect_roster().plan == extended.plan.base
+    consortium.sites["f"] = joiner
+    assert consortium.collect_roster() == extended

@@ -151,7 +151,9 @@ def repeat_search(search, roster=None, excluded_sites=(), settings=None, waiting
 @pytest.mark.parametrize("name", SITE_STATEMENTS)
 def test_cluster_cannot_change_what_a_site_states(search, path, name):
     roster = SITE_STATEMENTS[name](search.roster)
-    search.write_bundle(path, roster=roster, graph=replace(search.graph, roster_version=roster.version))
+    contributors = tuple(roster.list_outside_contributors())
+    graph = replace(search.graph, roster_version=roster.version, outside_contributors=contributors)
+    search.write_bundle(path, roster=roster, graph=graph)
     assert list(get_problems(path, search.trusted_keys)) == list(get_problems(path)) == ["cohorts"]
 
 

@@ -7,6 +7,7 @@ import msgspec
 
 from fedcausal.discovery.engine import search_graph
 from fedcausal.discovery.inputs import read_inputs
+from fedcausal.discovery.report.plan_notes import describe_plan
 from fedcausal.discovery.result import ProgressCallback, SearchResult
 from fedcausal.discovery.validation import check_settings
 from fedcausal.independence.commit_buffer import CommitBuffer
@@ -121,6 +122,11 @@ def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
             f"A newer snapshot is waiting for its period at {', '.join(map(repr, names))}, "
             "so the graph rests on the previous one."
         )
+    if any(site.waiting.has_waiting_dictionary for site in sites):
+        notes.append(
+            "The study has a newer dictionary, which waits for the approvals and exports of a quorum of "
+            "sites, so the graph uses the previous one."
+        )
     if names := [site.name for site in sites if site.sampled_record_count]:
         counts = (site.sampled_record_count or site.noisy_record_count for site in sites)
         notes.append(
@@ -128,20 +134,7 @@ def _describe_inputs(roster: Roster, sites: Sequence[SiteRecords]) -> list[str]:
             f"{sum(site.noisy_record_count for site in sites):,} records, "
             f"because they use a sample of the records at {', '.join(map(repr, names))}."
         )
-    if names := roster.list_outside_contributors():
-        notes.append(
-            f"The query plan was also derived from the answers of {', '.join(map(repr, names))}. Those "
-            "helped to order the variables and to choose the regressions, and are in no test."
-        )
-    source_names = [
-        {site.name for site in item.sources} for item in (roster.plan.rounds if roster.plan else ())
-    ]
-    if names := [site.name for site in sites if not all(site.name in item for item in source_names)]:
-        notes.append(
-            f"The query plan was wholly or partly derived without {', '.join(map(repr, names))}. Those "
-            "answered it later, and are in the tests."
-        )
-    return notes
+    return [*notes, *describe_plan(roster)]
 
 
 def _describe_lost_variables(excluded_sites: Sequence[ExcludedSite]) -> list[str]:

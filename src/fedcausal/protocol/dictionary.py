@@ -176,6 +176,19 @@ class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, for
             study_name=self.study_name,
         )
 
+    def list_shared_names(self, other: "Dictionary") -> set[str]:
+        """Return the variables that `other` has too, with the same declarations in `select_definitions`."""
+        return {name for name, _ in self._variable_definitions & other._variable_definitions}
+
+    @cached_property
+    def _variable_definitions(self) -> frozenset[tuple[str, object]]:
+        subgroups = {item.name: item for item in self.subgroups}
+        follow_ups = {item.name: (item, item.name in self.counts) for item in self.follow_ups}
+        return frozenset(
+            (name, (item, subgroups.get(name), follow_ups.get(name), name in self.dates))
+            for name, item in zip(self.names, self.variables, strict=True)
+        )
+
     def select_variables(self, names: Iterable[str]) -> "Dictionary":
         """Return the dictionary of `names`, without the declarations that name another variable."""
         kept = set(names)

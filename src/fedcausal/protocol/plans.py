@@ -69,6 +69,19 @@ def start_plan(
     return Plan(tuple(variable for variable in dictionary.variables if variable.name in names), base)
 
 
+def iterate_plans(plans: Iterable[Plan]) -> Iterator[Plan]:
+    """Yield `plans` and their bases once each, with every base before its extension."""
+    visited_ids: set[tuple[str, ...]] = set()
+    for newest in plans:
+        chain = [newest]
+        while chain[0].base:
+            chain.insert(0, chain[0].base)
+        for plan in chain:
+            if (query_ids := tuple(item.query_id for item in plan.rounds)) not in visited_ids:
+                visited_ids.add(query_ids)
+                yield plan
+
+
 def choose_max_record_count(dictionary: Dictionary, record_counts: Iterable[int]) -> int:
     """Return the `FamilyQuery.max_record_count` for cohorts of these sizes. See journal/site-passes.md."""
     limit = max(_MIN_SAMPLED_RECORD_COUNT, _MIN_SAMPLED_VALUE_COUNT // max(len(dictionary.variables), 1))
@@ -112,10 +125,7 @@ def iterate_derivations(roster: Roster) -> Iterator[tuple[Roster, PlanRound]]:
     plans = (*roster.earlier_plans, roster.plan) if roster.plan else ()
     visited_ids: set[str] = set()
     for plan_index, newest in enumerate(plans):
-        chain = [newest]
-        while chain[0].base:
-            chain.insert(0, chain[0].base)
-        for plan in chain:
+        for plan in iterate_plans([newest]):
             for index, item in enumerate(plan.rounds):
                 if item.query_id not in visited_ids:
                     visited_ids.add(item.query_id)

@@ -181,8 +181,21 @@ class Roster(msgspec.Struct, frozen=True, dict=True, omit_defaults=True):
         return sorted({site.name for item in self.plan_rounds.values() for site in item.sources})
 
     def list_outside_contributors(self) -> list[str]:
-        """Return the plan's contributors that are not in `sites`."""
-        return sorted(set(self.list_plan_contributors()) - {site.name for site in self.sites})
+        """Return the plan's contributors with a source cohort that is not in `sites`.
+
+        Up to test code version 10, a site of `sites` was not listed, even with another export.
+        """
+        if self.test_code_version <= 10:
+            return sorted(set(self.list_plan_contributors()) - {site.name for site in self.sites})
+        cohort_ids = {(site.name, cohort.cohort_id) for site in self.sites for cohort in site.cohorts}
+        return sorted(
+            {
+                site.name
+                for item in self.plan_rounds.values()
+                for site in item.sources
+                if any((site.name, cohort.cohort_id) not in cohort_ids for cohort in site.cohorts)
+            }
+        )
 
 
 _Count = Annotated[int, Meta(ge=0, le=1 << 53)]
@@ -201,6 +214,8 @@ class WaitingRecords(msgspec.Struct, frozen=True, omit_defaults=True):
     has_waiting_refresh: bool = False
     # No record that the site added after this day counts. None for a one-off export, and before epochs.
     sealed_on: date | None = None
+    # The study has a newer dictionary, which too few sites have approved or exported for.
+    has_waiting_dictionary: bool = False
 
 
 class ExcludedSite(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """Requests what the sites owe, and sorts every invited site into ready, pending or excluded."""
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
 from fedcausal.api.site_messages import Offer, OfferedExport
@@ -76,9 +76,14 @@ class Enrolment:
         self._pending_since.clear()
 
     async def assess_sites(
-        self, dictionary: Dictionary, asked_names: Collection[str] | None = None
+        self,
+        dictionary: Dictionary,
+        asked_names: Collection[str] | None = None,
+        has_too_few_sites: Callable[[Sequence[ExcludedSite]], bool] = lambda _: False,
     ) -> Assessment:
-        """With `asked_names`, no other site gets a request."""
+        """With `asked_names`, no other site gets a request. None does if the sites that offer nothing
+        usable under `dictionary` satisfy `has_too_few_sites`, because the rest would choose a plan for all.
+        """
         plans_digest = self._store.state.get_plan_holder(self.population_name).plans.digest
         names = sorted(self._store.state.sites)
         plans = await self._store.read_plans(plans_digest)
@@ -86,6 +91,9 @@ class Enrolment:
         views = {name: item for name, item in outcomes.items() if isinstance(item, SiteView)}
         assumed_failed = self._failed_names[dictionary]
         step = decide_step(plans, dictionary, views, get_today(), assumed_failed)
+        unusable = [item for item in (outcomes | step.exclusions).values() if isinstance(item, ExcludedSite)]
+        if has_too_few_sites(unusable):
+            asked_names = ()
         assessed = {
             name: await self._assess_site(name, step, plans)
             if asked_names is None or name in asked_names
@@ -125,7 +133,7 @@ class Enrolment:
         self._waiting_since.pop(name, None)
         if exclusion := find_population_exclusion(self._store.state, name, offer, self.population_name):
             return exclusion
-        return await build_site_view(self._services, name, offer.select_population(self.population_name))
+        return await build_site_view(self._services, name, offer, self.population_name)
 
     async def _assess_site(self, name: str, step: Step, plans: Sequence[Plan]) -> Readiness | ExcludedSite:
         cohort_ids = tuple(cohort.cohort_id for cohort in step.exports[name].cohorts)
@@ -164,7 +172,9 @@ class Enrolment:
         return describe_changing_site(name)
 
 
-async def build_site_view(services: Services, name: str, offer: Offer) -> SiteView:
+async def build_site_view(services: Services, name: str, offer: Offer, population_name: str = "") -> SiteView:
+    omits_previous_export = bool(population_name and offer.previous_export)
+    offer = offer.select_population(population_name)
     cohort_ids = [cohort.cohort_id for export in offer.exports for cohort in export.cohorts]
     # A charge precedes its answer, so in this order every stored answer has its charge.
     stored_ids = {key: await services.answer_index.list_query_ids(name, key) for key in cohort_ids}
@@ -172,7 +182,7 @@ async def build_site_view(services: Services, name: str, offer: Offer) -> SiteVi
     states = services.store.state.sites[name].cohorts
     counts = {key: states[key].noisy_record_count for key in cohort_ids}
     gated_ids = {key for key in cohort_ids if states[key].has_too_few_records}
-    return SiteView(offer, charged_ids, stored_ids, counts, gated_ids)
+    return SiteView(offer, charged_ids, stored_ids, counts, gated_ids, omits_previous_export)
 
 
 def describe_changing_site(name: str) -> ExcludedSite:

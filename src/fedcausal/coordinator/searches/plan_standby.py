@@ -56,7 +56,7 @@ async def _rebuild_sources(services: Services, version: str, population_name: st
                 or find_offer_exclusion(name, site, offer)
                 or find_population_exclusion(state, name, offer, population_name)
             ):
-                views[name] = await build_site_view(services, name, offer.select_population(population_name))
+                views[name] = await build_site_view(services, name, offer, population_name)
     plans = await store.read_plans(state.get_plan_holder(population_name).plans.digest)
     dictionaries = [await store.read_dictionary(state.dictionary_digest)]
     if (official := next(state.iterate_official_searches(), None)) and official.status.roster_version:

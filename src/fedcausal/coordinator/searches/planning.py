@@ -73,11 +73,14 @@ class Planner:
                 await self._writer.commit_segments(command, [document, content])
 
     async def _list_charged_ids(self) -> set[str]:
-        """Return the queries that were answered by a cohort which can be in a later roster."""
+        """Return the queries that were answered by a cohort which can be in a later roster.
+
+        A site that has left can return with the same cohorts.
+        """
         query_ids: set[str] = set()
         for name, site in list(self._store.state.sites.items()):
-            if site.offer and not self._store.state.has_left(name):
-                cohort_ids = set(site.offer.cohort_ids or site.cohorts)
+            if site.cohorts:
+                cohort_ids = set((site.offer and site.offer.cohort_ids) or site.cohorts)
                 charged_ids = await self._services.ledgers.find_round_charges(name)
                 query_ids.update(
                     key for (cohort_id, _), key in charged_ids.items() if cohort_id in cohort_ids

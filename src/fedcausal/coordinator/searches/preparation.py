@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
-from msgspec import UNSET
+from msgspec import UNSET, structs
 
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.coordinator.searches.collection import AnswerCollector
@@ -96,6 +96,9 @@ class Preparation:
                         return replace(assessment, excluded=excluded)
                     if is_paused:
                         await self._writer.commit(ResumeSearch(self._search_id))
+                    if self._may_preempt_official_search(assessment):
+                        await asyncio.sleep(_RETRY_INTERVAL)
+                        continue
                     self._tracker.update_progress(phase="planning", sources_version=assessment.roster.version)
                     derivation = self._planner.derive_round(
                         assessment.roster, assessment.plans_digest, self._population_name
@@ -108,11 +111,39 @@ class Preparation:
     async def _assess_sites(self) -> Assessment:
         """The dictionary of the official graph serves unless the newest one has the official quorum."""
         newest, *in_service = await self._list_dictionaries()
-        assessment = await self.enrolment.assess_sites(newest)
+        settings = self._get_official_settings()
+        assessment = await self.enrolment.assess_sites(
+            newest,
+            None,
+            lambda excluded: bool(in_service) and self._quorum.has_too_few_sites(excluded, settings),
+        )
         if in_service and await self._lacks_official_quorum(assessment):
             assessment = await self.enrolment.assess_sites(in_service[0])
+            if self._store.state.is_upgraded:
+                waiting = {
+                    name: structs.replace(item, has_waiting_dictionary=True)
+                    for name, item in assessment.waiting.items()
+                }
+                assessment = replace(assessment, waiting=waiting)
         self.enrolment.finish_check(bool(assessment.pending))
         return assessment
+
+    def _may_preempt_official_search(self, assessment: Assessment) -> bool:
+        """Return whether an official search may still be waiting for a site that timed out in this one.
+
+        That search then derives the plan, so that its `site_timeout` decides the sources.
+        """
+        if self._population_name or not any(site.reason == "timeout" for site in assessment.excluded):
+            return False
+        own, searches = self._status.settings, self._store.state.searches.values()
+        timeouts = [
+            item.status.settings.site_timeout
+            for item in searches
+            if item.replaces_official and item.status.state in ("queued", "running")
+        ]
+        if own.kind == "official":
+            return any((timeout or 0) > (own.site_timeout or 0) for timeout in timeouts)
+        return any(timeout != own.site_timeout for timeout in timeouts)
 
     async def _lacks_official_quorum(self, assessment: Assessment) -> bool:
         settings = self._get_official_settings()

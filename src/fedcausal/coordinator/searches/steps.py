@@ -14,7 +14,13 @@ from fedcausal.coordinator.searches.quorum import SiteShare, find_quorum_failure
 from fedcausal.coordinator.sites.exclusions import find_study_exclusion
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.epochs import PLAN_ROUNDS, get_epoch, get_epoch_start
-from fedcausal.protocol.plans import build_roster, choose_max_record_count, is_complete, start_plan
+from fedcausal.protocol.plans import (
+    build_roster,
+    choose_max_record_count,
+    is_complete,
+    iterate_plans,
+    start_plan,
+)
 from fedcausal.protocol.queries import COUNT_QUERY_ID, SUMMARY_QUERIES
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Plan, Roster, RosterCohort, RosterSite
 from fedcausal.protocol.settings import SearchSettings
@@ -38,6 +44,8 @@ class SiteView:
     record_counts: Mapping[str, int | None]
     # The cohorts that failed the count gate.
     gated_cohort_ids: Collection[str] = ()
+    # `offer` is that of a population, and omits the site's previous export.
+    omits_previous_export: bool = False
 
 
 @dataclass(frozen=True)
@@ -64,23 +72,26 @@ def decide_step(
     return _Collection(plans, dictionary, sites).decide_step(today, failed_names)
 
 
+def _collect_source_ids(plan: Plan | None) -> set[tuple[str, str]]:
+    """Return the site and the id of each cohort that a round of `plan` itself was derived from."""
+    sites = (site for item in (plan.rounds if plan else ()) for site in item.sources)
+    return {(site.name, cohort.cohort_id) for site in sites for cohort in site.cohorts}
+
+
 class _Collection:
     def __init__(self, plans: Sequence[Plan], dictionary: Dictionary, sites: Mapping[str, SiteView]) -> None:
-        self._dictionary, self._sites, self._variables = dictionary, sites, set(dictionary.variables)
-        # The queries of any other plan name a variable that `dictionary` has dropped or redefined.
-        self._plans = [plan for plan in plans if self._variables.issuperset(plan.variables)]
-        self._known_ids = {item.query_id for plan in self._plans for item in plan.iterate_rounds()}
-        rounds = self._plans[-1].iterate_rounds() if self._plans else ()
-        self._source_ids = {
-            (site.name, cohort.cohort_id)
-            for item in rounds
-            for site in item.sources
-            for cohort in site.cohorts
+        self._dictionary, self._sites = dictionary, sites
+        self._plans = list(iterate_plans(plans))
+        self._known_ids = {item.query_id for plan in self._plans for item in plan.rounds}
+        self._answerable_ids = {
+            item.query_id for plan in filter(self._is_answerable, self._plans) for item in plan.rounds
         }
+        self._candidates, self._exclusions = self._list_candidates()
+        self._current_plan = next(filter(self._is_in_use, reversed(self._plans)), None)
+        self._source_ids = _collect_source_ids(self._current_plan)
 
     def decide_step(self, today: date, failed_names: Collection[str]) -> Step:
-        candidates, exclusions = self._list_candidates()
-        exports, needs_new_plan = self._select_exports(candidates, today)
+        exports, needs_new_plan = self._select_exports(self._candidates, today)
         available = {name: export for name, export in exports.items() if name not in failed_names}
         plan = self._choose_plan(available, needs_new_plan)
         requests, sites = {}, []
@@ -97,7 +108,8 @@ class _Collection:
             elif name in available:
                 cohorts = (self._pin_cohort(name, item, query_ids[item.cohort_id]) for item in export.cohorts)
                 sites.append(RosterSite(name, tuple(cohorts)))
-        return Step(build_roster(self._dictionary, sites, plan, self._plans), requests, exports, exclusions)
+        roster = build_roster(self._dictionary, sites, plan, self._plans)
+        return Step(roster, requests, exports, self._exclusions)
 
     def _list_candidates(self) -> tuple[dict[str, list[OfferedExport]], dict[str, ExcludedSite]]:
         """Return each site's usable exports, newest first, or else its exclusion."""
@@ -150,7 +162,7 @@ class _Collection:
     def _select_exports(
         self, candidates: Mapping[str, Sequence[OfferedExport]], today: date
     ) -> tuple[dict[str, OfferedExport], bool]:
-        """Return each site's export, and whether enough of them are unplanned for a new plan.
+        """Return each site's export, and whether the unplanned ones get a new plan.
 
         Failures play no part in either, so that they cause no charge at another site.
         """
@@ -166,7 +178,7 @@ class _Collection:
         due = {name for name in selected if (self._sites[name].offer.refresh_epoch or epoch + 1) <= epoch}
         is_early = (today - get_epoch_start(epoch)).days < PLANNING_DAY_COUNT
         if not (is_early and due - unplanned and is_quorum(due | unplanned)):
-            return selected, is_quorum(unplanned)
+            return selected, self._is_plan_outdated(selected)
         for name in unplanned:
             if not self._is_unplanned(name, candidates[name][-1]):
                 selected[name] = candidates[name][-1]
@@ -177,12 +189,56 @@ class _Collection:
         charged_id = self._sites[name].charged_query_ids.get((export.first_cohort_id, PLAN_ROUNDS[0]))
         return charged_id not in self._known_ids and (name, export.first_cohort_id) not in self._source_ids
 
+    def _is_in_use(self, plan: Plan) -> bool:
+        """An offered cohort has answered a complete plan in use, or is a source that has yet to."""
+        if not is_complete(plan):
+            return self._is_answerable(plan)
+        query_ids, source_ids = {item.query_id for item in plan.rounds}, _collect_source_ids(plan)
+        return any(
+            charged_id in query_ids or (charged_id not in self._known_ids and (name, cohort_id) in source_ids)
+            for name, exports in self._candidates.items()
+            for cohort_id in (cohort.cohort_id for export in exports for cohort in export.cohorts)
+            for charged_id in [self._sites[name].charged_query_ids.get((cohort_id, PLAN_ROUNDS[0]))]
+        )
+
+    def _is_answerable(self, plan: Plan) -> bool:
+        """Return whether the dictionary has neither dropped nor redefined a variable of `plan`."""
+        names = {item.name for item in plan.variables}
+        return all(names <= self._dictionary.list_shared_names(item.dictionary) for item in plan.rounds)
+
+    def _is_plan_outdated(self, exports: Mapping[str, OfferedExport]) -> bool:
+        """Return whether a source was retracted, or half of the sites or records are of other exports.
+
+        An export that has answered the plan without being its source counts too, so the order and the days
+        of the refreshes do not matter.
+        """
+        if any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids):
+            return True
+        counts = {name: self._sites[name].offer.noisy_record_count or 1 for name in exports}
+        new_counts = [
+            counts[name]
+            for name, export in exports.items()
+            if (name, export.first_cohort_id) not in self._source_ids
+        ]
+        return 2 * len(new_counts) >= len(counts) or 2 * sum(new_counts) >= sum(counts.values())
+
+    def _is_retracted(self, name: str, cohort_id: str) -> bool:
+        """A refresh leaves a previous export in the offer, and a retraction leaves none.
+
+        Nor does a refresh before the cohort's first answer to a plan, which must not interrupt that plan.
+        """
+        site = self._sites.get(name)
+        if site is None or site.offer.previous_export or site.omits_previous_export:
+            return False
+        assert self._current_plan
+        if not is_complete(self._current_plan) and (cohort_id, PLAN_ROUNDS[0]) not in site.charged_query_ids:
+            return False
+        return all(cohort.cohort_id != cohort_id for cohort in site.offer.cohorts)
+
     def _choose_plan(self, exports: Mapping[str, OfferedExport], needs_new_plan: bool) -> Plan:
         unplanned = [export for name, export in exports.items() if self._is_unplanned(name, export)]
-        base = self._plans[-1] if self._plans and not (unplanned and needs_new_plan) else None
-        if base and (
-            not is_complete(base) or all(set(base.variables).issuperset(item.variables) for item in unplanned)
-        ):
+        base = None if unplanned and needs_new_plan else self._current_plan
+        if base and (not is_complete(base) or self._can_serve(base, exports, unplanned)):
             return base
         cohorts = [cohort for export in exports.values() for cohort in export.cohorts]
         plan, sites = start_plan(self._dictionary, cohorts, base), self._sites.values()
@@ -193,18 +249,36 @@ class _Collection:
             return replace(plan, uses_all_records=True)
         return plan
 
+    def _can_serve(
+        self, plan: Plan, exports: Mapping[str, OfferedExport], unplanned: Sequence[OfferedExport]
+    ) -> bool:
+        """Return whether every cohort that has yet to answer a plan can answer `plan` with all variables."""
+        if self._is_answerable(plan):
+            return all(set(plan.variables).issuperset(item.variables) for item in unplanned)
+        return all(
+            (cohort.cohort_id, PLAN_ROUNDS[0]) in self._sites[name].charged_query_ids
+            for name, export in exports.items()
+            for cohort in export.cohorts
+        )
+
     def _list_query_ids(self, name: str, cohort: Cohort, plan: Plan) -> tuple[str, ...]:
-        """A cohort answers each round once, so the query that it was charged for overrides that of `plan`."""
+        """A cohort answers each round once, so the query that it was charged for overrides that of `plan`.
+
+        The sources of a derivation list only the queries of `plan`. Otherwise each plan would keep all
+        earlier ones in its rosters and bundles.
+        """
         site, query_ids = self._sites[name], []
+        usable_ids = self._known_ids if is_complete(plan) else {item.query_id for item in plan.rounds}
         for round_name, plan_round in zip(PLAN_ROUNDS, plan.rounds, strict=False):
             charged_id = site.charged_query_ids.get((cohort.cohort_id, round_name))
             if charged_id is None and plan_round.has_query:
                 query_ids.append(plan_round.query_id)
-            elif charged_id in self._known_ids:
+            elif charged_id in usable_ids:
                 query_ids.append(charged_id)
+        stored_ids = site.stored_query_ids[cohort.cohort_id]
         if self._is_previous(name, cohort):
-            return tuple(key for key in query_ids if key in site.stored_query_ids[cohort.cohort_id])
-        return tuple(query_ids)
+            return tuple(key for key in query_ids if key in stored_ids)
+        return tuple(key for key in query_ids if key in stored_ids or key in self._answerable_ids)
 
     def _find_owed_batches(
         self, name: str, query_ids: Mapping[str, tuple[str, ...]]

@@ -107,7 +107,7 @@ def find_orders(
     model = _get_plain_model(summary)
     futures = [pool.submit(task) for task in side_tasks] if pool else []
     pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT, PILOT_CHAIN)[-1]
-    is_parent, model = _correct_model(summary, pilot, pool)
+    is_parent, model = correct_model(summary, pilot, pool)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
     chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
     positions = np.vstack(_restart_stuck_chains(model, chains, must_precede, map_tasks))
@@ -126,7 +126,7 @@ def _get_plain_model(summary: Summary) -> Model:
     return create_pairwise_model(summary.order_correlations)
 
 
-def _correct_model(
+def correct_model(
     summary: Summary, positions: NDArray[np.int16], pool: Executor | None
 ) -> tuple[NDArray[np.bool_], Model]:
     """Return the graph of one order, and the model that is corrected for its cliques."""
@@ -233,7 +233,7 @@ def _fit_graphs(
     """Return the uncorrected graph of the last sample, and `Orders.is_parent`."""
 
     def fit_samples() -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        pilot, model = _correct_model(summary, positions[-1], pool)
+        pilot, model = correct_model(summary, positions[-1], pool)
         graphs = (pool.map if pool else map)(partial(_fit_graph, model), _select_samples(positions))
         is_parent = np.array(list(graphs))
         for derived, inputs in summary.inputs.items():
@@ -263,8 +263,14 @@ def _find_consensus(
     is_earlier = np.argsort(order, kind="stable")[:, None] > np.argsort(order, kind="stable")
     is_edge = (is_parent | is_parent.transpose(0, 2, 1)).mean(axis=0) > 0.5
     order = advance_mediators(summary, order, is_edge & is_earlier, must_precede)
+    return advance_derived_variables(summary, order, must_precede)
+
+
+def advance_derived_variables(
+    summary: Summary, order: list[int], must_precede: NDArray[np.bool_]
+) -> list[int]:
+    """Its inputs separate a derived variable from all earlier ones, so it must be as early as it can."""
     for derived in [variable for variable in order if variable in summary.inputs]:
-        # Its inputs separate a derived variable from all earlier ones, so it must be as early as it can.
         order.remove(derived)
         order.insert(1 + max(map(order.index, np.flatnonzero(must_precede[:, derived]).tolist())), derived)
     return order

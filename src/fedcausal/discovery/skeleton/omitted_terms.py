@@ -7,7 +7,7 @@ See journal/hard-cases.md.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
 
 import numpy as np
@@ -34,7 +34,9 @@ _BIAS_RATIO = 1.5
 
 class OmittedTerms:
     def __init__(self, tester: Tester, order: Sequence[int], regression_indices: Iterable[int]) -> None:
-        """Of the regressions at `regression_indices`, each child's latest with the most members counts."""
+        """Of the regressions at `regression_indices`, each child's latest with the most members counts in
+        each plan.
+        """
         self._summary, regressions = tester.summary, tester.regressions
         self._get_term_effects = cache(tester.get_term_effects)
         self._regressions, indices = regressions, set(regression_indices)
@@ -46,7 +48,7 @@ class OmittedTerms:
         indices -= {index for index in indices if regressions[index].is_table}
         ranked = sorted(indices, key=lambda index: (len(regressions[index].members), index))
         latest = {regressions[index].child: index for index in ranked}
-        effects = {child: self._get_term_effects(index) for child, index in sorted(latest.items())}
+        effects = _collect_effects(tester, order, ranked, self._get_term_effects)
         strongest = defaultdict[Term, float](float)
         for term, value in (item for own in effects.values() for item in own.items()):
             is_contrast = (
@@ -136,6 +138,29 @@ class OmittedTerms:
             small_effect = parameters.EXCUSED_SHARE * compute_notable_effect(self._summary, x, y)
             is_decided = _BIAS_RATIO * bias < max(small_effect, parameters.INDEPENDENT_Z * test.error)
         return test._replace(lack_of_fit=misfit, verdict=test.verdict if is_decided else Verdict.INCONCLUSIVE)
+
+
+def _collect_effects(
+    tester: Tester,
+    order: Sequence[int],
+    ranked: Sequence[int],
+    get_effects: Callable[[int], Mapping[Term, float]],
+) -> dict[int, dict[Term, float]]:
+    """Return by child the effect of each term of earlier variables: the largest that a plan has measured."""
+    positions, rounds = np.argsort(order, kind="stable").tolist(), tester.coverage.rounds
+    latest = {
+        (tester.regressions[index].child, rounds[index].plan_index): index
+        for index in ranked
+        if tester.coverage.has_answers(index)
+    }
+    effects: dict[int, dict[Term, float]] = {}
+    for (child, _), index in sorted(latest.items()):
+        own = effects.setdefault(child, {})
+        for term, value in get_effects(index).items():
+            is_earlier = all(positions[variable] < positions[child] for variable, _ in term)
+            if is_earlier and abs(value) >= abs(own.get(term, 0.0)):
+                own[term] = value
+    return effects
 
 
 @compile_kernel

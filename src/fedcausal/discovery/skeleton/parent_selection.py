@@ -136,6 +136,7 @@ def select_parents(
             for test in tests
             if test.key.x in parents - summary.add_selectors(parents - {test.key.x} | declared)
             and test.verdict == Verdict.INDEPENDENT
+            and not tester.is_partial(test.key)
             and omitted_terms.partners.get(test.key.pair) not in parents
         ]
         moment_tests = yield list_moment_keys(summary, [test.key.x for test in dropped], child, parents)

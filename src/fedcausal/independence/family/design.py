@@ -35,8 +35,8 @@ class Regression:
         return self.members | self.tested
 
     def convert_indices(self, indices: Mapping[int, int]) -> "Regression | None":
-        """Return None if `indices` lacks the child or a member, whose coefficient is part of every answer."""
-        if not indices.keys() >= {self.child, *self.members}:
+        """Omit the variables that `indices` lacks. Return None if it lacks the child."""
+        if self.child not in indices:
             return None
         members, tested, required = (
             frozenset(indices[item] for item in variables if item in indices)

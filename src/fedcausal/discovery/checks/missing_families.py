@@ -1,0 +1,90 @@
+"""A plan outlasts its sources, its order and its variables. So a pair can lack its family test."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
+from fedcausal.discovery.checks.separations import find_separating_challenge
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.term_budget import compute_term_budget, estimate_term_count
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey
+from fedcausal.independence.moment.surrogate import measure_correlation_norm
+from fedcausal.protocol.tester import Verdict
+
+# A conditioner with a smaller partial correlation is no cause of the tested variable.
+_MIN_CAUSE_CORRELATION = 0.03
+# A round with this share of its term budget has left the clearest edges to the moments.
+_FULL_BUDGET_SHARE = 0.8
+# A product with a smaller effect confounds no pair.
+_MIN_PRODUCT_EFFECT = 0.02
+
+
+def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """Few of the pair's sites have answered its family test, or none has, and the moments cannot decide."""
+    tester = evidence.tester
+    partial_tests = {
+        test.key.pair: test for test in tester.run_tests(evidence.parent_keys) if tester.is_partial(test.key)
+    }
+    # The sites of a partial test have excluded the products of its set.
+    confirmed_pairs = {pair for pair, test in partial_tests.items() if test.verdict == Verdict.DEPENDENT}
+    pairs = evidence.lost_pairs | (_list_unplanned_pairs(evidence) if _has_spare_budget(evidence) else set())
+    for pair in sorted(pairs):
+        test = evidence.tests[pair]
+        if test.verdict == Verdict.DEPENDENT:
+            is_open = pair not in confirmed_pairs and _may_share_product(evidence, test)
+        elif test.verdict == Verdict.INDEPENDENT:
+            # No moment test has the learned shapes.
+            is_open = evidence.summary.has_shapes(pair[0]) and pair[0] in evidence.parents[pair[1]]
+        else:
+            is_open = pair in evidence.lost_pairs
+        if is_open and not find_separating_challenge(evidence, pair):
+            yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key,))
+
+
+def _has_spare_budget(evidence: Evidence) -> bool:
+    """Return whether there is a plan, and it would have tested every edge that it knew of."""
+    rounds, term_counts = evidence.tester.coverage.rounds, Counter[int]()
+    for index, regression in evidence.tester.regressions.items():
+        if not rounds[index].round_index and not regression.is_table:
+            term_counts[rounds[index].plan_index] += estimate_term_count(evidence.summary, regression)
+    limit = _FULL_BUDGET_SHARE * compute_term_budget(evidence.summary, is_repair=False)
+    return bool(term_counts) and max(term_counts.values()) < limit
+
+
+def _list_unplanned_pairs(evidence: Evidence) -> set[Pair]:
+    """Return the parents that a new plan would test, and that have no family test."""
+    summary = evidence.summary
+    return {
+        (x, y)
+        for y, parents in evidence.parents.items()
+        for x in parents
+        if y not in summary.inputs and (summary.has_follow_up(y) or not summary.has_follow_up(x))
+    } - evidence.covered_pairs
+
+
+def _may_share_product(evidence: Evidence, test: Test) -> bool:
+    """Return whether both ends have two common causes, whose product no family of an end has excluded."""
+    (x, y, given, _), tester = test.key, evidence.tester
+    causes = frozenset(
+        item
+        for item in given
+        if measure_correlation_norm(evidence.summary, item, x, given - {item}, None) > _MIN_CAUSE_CORRELATION
+    )
+
+    def has_products(index: int) -> bool:
+        return any(
+            len(term) == 2 and abs(effect) > _MIN_PRODUCT_EFFECT and given >= {item.variable for item in term}
+            for term, effect in tester.get_term_effects(index).items()
+        )
+
+    indices = [
+        index
+        for index, item in (tester.regressions.items() if len(causes) > 1 else ())
+        if item.child in (x, y)
+        and causes <= item.members
+        and tester.coverage.is_covered(index, x, y)
+        and tester.get_term_effects(index)
+    ]
+    measured = {tester.regressions[index].child for index in indices}
+    affected = {tester.regressions[index].child for index in indices if has_products(index)}
+    return len(causes) > 1 and measured == affected

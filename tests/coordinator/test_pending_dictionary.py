@@ -1,0 +1,73 @@
+"""Searches while a dictionary with a new variable is proposed, and has no official graph yet."""
+
+import pytest
+
+from fedcausal.api import endpoints as api
+from fedcausal.api.site_messages import compute_dictionary_digest
+from fedcausal.protocol.dictionary import Dictionary
+from testbed.coordinator_cluster import wait_until
+from testbed.scripted_site import DICTIONARY, create_table
+from tests.coordinator.test_roster_life_cycle import read_roster, script_plan_work, start_sites
+
+REDUCED_DICTIONARY = Dictionary(DICTIONARY.variables[1:])
+
+
+def create_reduced_table(index, row_count=10_000):
+    return create_table(index, row_count, REDUCED_DICTIONARY.names)
+
+
+def approve_dictionary(sites):
+    for site in sites:
+        site.dictionary_digests[compute_dictionary_digest(DICTIONARY)] = None
+        site.send_offer()
+
+
+@pytest.fixture
+def sites(cluster, create_site):
+    """Five running sites that have approved only `REDUCED_DICTIONARY`."""
+    sites = [create_site(create_reduced_table(index)) for index in range(5)]
+    for site in sites:
+        site.dictionary_digests.clear()
+        site.set_tables(*site.tables, dictionary=REDUCED_DICTIONARY)
+    start_sites(sites)
+    return sites
+
+
+@pytest.fixture
+def first_roster(cluster, sites):
+    api.SET_DICTIONARY.call(cluster.admin, REDUCED_DICTIONARY)
+    roster = read_roster(cluster, cluster.wait_for_graph(cluster.submit_search()))
+    api.SET_DICTIONARY.call(cluster.admin, DICTIONARY)
+    return roster
+
+
+def test_dictionary_without_a_quorum_does_not_prevent_a_new_plan(cluster, sites, first_roster):
+    for index, site in enumerate(sites[:4]):
+        site.refresh_tables(create_reduced_table(index, 9000), dictionary=REDUCED_DICTIONARY)
+        site.send_offer()
+    approve_dictionary([sites[0], sites[4]])
+    sites[3].choose_action = lambda batch: "compute"
+    search_id = cluster.submit_search()
+    wait_until(lambda: cluster.get_status(search_id).progress.pending_sites == (sites[3].name,))
+    sites[3].choose_action = lambda batch: "answer"
+    roster = read_roster(cluster, graph := cluster.wait_for_graph(search_id))
+    assert any("has a newer dictionary" in note for note in graph.notes)
+    old_ids = set(first_roster.plan_rounds)
+    assert [site.name for site in roster.sites[:4] if old_ids & set(site.cohorts[0].query_ids)] == []
+
+
+def test_return_to_the_dictionary_in_service_keeps_the_paid_answers(cluster, sites, first_roster):
+    sites[0].refresh_tables(create_table(0))
+    approve_dictionary(sites[:4])
+    cluster.wait_for_graph(cluster.submit_search(kind="exploratory"))
+    sites[3].send_offer("withdrawn")
+    roster = read_roster(cluster, cluster.wait_for_graph(cluster.submit_search()))
+    assert [len(site.cohorts[0].query_ids) for site in roster.sites] == [2] * 4
+
+
+def test_search_ends_if_the_only_holder_of_the_new_variable_fails(cluster, sites, first_roster):
+    sites[1].set_tables(*sites[1].tables, create_reduced_table(5, 5000), dictionary=REDUCED_DICTIONARY)
+    sites[0].refresh_tables(create_table(0))
+    script_plan_work(sites[0], "site_error")
+    approve_dictionary(sites[:4])
+    assert len(cluster.wait_for_graph(cluster.submit_search()).sites) == 5
