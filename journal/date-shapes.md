@@ -36,4 +36,4 @@ The probe in the research notes used the raw covariance of the two ends' residua
 
 - The pairs among the effects of site-specific shapes are `unresolved`, not `separated`.
 - With 30,000 records and 21 variables, no profile shows a season of amplitude 0.5. It is then a hidden cause: 6 of 6 false edges in 5 of 5 seeds. Declared as a `date`, it gave false edges in 2 of 5.
-- An age with a mode of infants and a steep effect there gave no false edge in 5 seeds, nor in 3 with release 0.10.0.
+- An effect that is steep within a mode of infants [still gives false edges](bugs/steep-effect-in-a-narrow-mode.md).

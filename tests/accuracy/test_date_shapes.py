@@ -128,3 +128,14 @@ def test_family_whose_shapes_are_within_the_noise_does_not_separate_a_season_fro
 def test_season_that_is_within_the_noise_of_every_answer_gives_no_false_edge():
     case = create_case(lambda rng, count, index: draw_days(rng, count, 6), is_date=False, unrelated_count=16)
     assert "false" not in find_errors(case, search_case(case, (5000,) * 6).graph)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mode lies within a few cells of the grid")
+def test_effect_that_is_steep_within_a_mode_of_infants_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        adult_ages = rng.normal(60, 16, row_count).clip(18, 105)
+        age = np.where(rng.random(row_count) < 0.25, rng.exponential(0.5, row_count), adult_ages)
+        return {"age": age} | {name: add_noise(rng, 4 * np.exp(-age / 0.3)) for name in EFFECTS}
+
+    case = Case(generate_columns, " ".join(f"age>{name}" for name in EFFECTS))
+    assert "false" not in find_errors(case, search_case(case, (200_000,) * 6).graph)
