@@ -383,6 +383,7 @@ class Client:
             # A newer graph may be published during the fit.
             search_id = self.get_graph(search_id).search_id if search_id == api.LATEST else search_id
             self.run_fits(FitRequest((request,), share), search_id)
+            request = msgspec.structs.replace(request, prefers_fit=True)
         return self.request_effects(request, search_id)
 
     def request_effects(self, request: EffectRequest, search_id: str = api.LATEST) -> EffectList:

@@ -243,3 +243,21 @@ def test_covariate_whose_selector_the_graph_lacks_is_not_permitted():
     variables = (Variable(item, "binary", ("0", "1")) for item in "abisxy")
     dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",)) for name in "abxy"])
     assert AdjustmentFinder(document, Roster(dictionary, ())).find_adjustment("x", "y").status == "identified"
+
+
+@pytest.mark.parametrize(
+    ("edges", "name", "selector_tier", "status"),
+    [
+        (["x --> s", "b --> s", "b --> y"], "y", 3, "not_identified"),
+        (["x --> s", "s --> y"], "y", 3, "not_identified"),
+        (["a --> s", "s --> y"], "y", 0, "identified"),
+    ],
+)
+def test_assumed_set_needs_selectors_that_the_exposure_cannot_affect(edges, name, selector_tier, status):
+    edges = [build_edge(*edge.split()) for edge in ["a --> x", "a --> y", "x --> y", *edges]]
+    document = build_document(edges)
+    ranks = {"a": 0, "x": 1, "b": 2, "s": selector_tier, "y": 4}
+    variables = (Variable(item, "binary", ("0", "1")) for item in document.variables)
+    tiers = [Tier(item, ranks[item]) for item in document.variables]
+    dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",))], tiers=tiers)
+    assert AdjustmentFinder(document, Roster(dictionary, ())).assume_adjustment("x", "y").status == status

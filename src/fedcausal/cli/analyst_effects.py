@@ -14,6 +14,7 @@ from fedcausal.protocol.errors import InputError
 if TYPE_CHECKING:
     from fedcausal.cli.analyst_source import ClusterSource, FileSource
     from fedcausal.effects.fit_messages import EffectRequest, FitStatus
+    from fedcausal.effects.results import Effect
 
 _FIT_PANEL = "Fitting a model"
 
@@ -69,8 +70,9 @@ def estimate_effects_command(
     request = build_effect_request(exposure, outcome, given, measure, by, controls)
     source = open_source(graph, credential)
     if fit or is_estimate:
-        _run_fit(source, request, share, is_estimate, is_confirmed, as_json)
-    effects = source.estimate_effects(request)
+        effects = _run_fit(source, request, share, is_estimate, is_confirmed, as_json)
+    else:
+        effects = source.estimate_effects(request)
     print_json(effects) if as_json else print_effects(effects)
 
 
@@ -109,8 +111,7 @@ def adjust_command(
         if adjustment.status != "identified":
             raise InputError(f"there is no set to fit: {' '.join(adjustment.sentences[:2])}")
         request = EffectRequest(exposure, outcome, adjustment.given)
-        _run_fit(source, request, share, is_estimate, is_confirmed, as_json)
-        effects = tuple(source.estimate_effects(request))
+        effects = tuple(_run_fit(source, request, share, is_estimate, is_confirmed, as_json))
         sentences = tuple(item for item in adjustment.sentences if item != adjustment.refusal_sentence)
         adjustment = replace(adjustment, effects=effects, sentences=sentences)
     print_json(adjustment) if as_json else print_adjustment(adjustment)
@@ -179,8 +180,10 @@ def _run_fit(
     is_estimate: bool,
     is_confirmed: bool,
     as_json: bool,
-) -> None:
-    """Return once the cluster has the fit's result. With `is_estimate`, exit after showing the price."""
+) -> list["Effect"]:
+    """Return the fitted effects. With `is_estimate`, exit after showing the price."""
+    from msgspec.structs import replace
+
     from fedcausal.cli.analyst_source import ClusterSource
     from fedcausal.effects.fit_messages import FitRequest
 
@@ -201,3 +204,4 @@ def _run_fit(
         typer.confirm("Spend it?", abort=True, err=True)
     fit_request = FitRequest((request,), share, min(estimate.share, 1.0))
     source.client.run_fits(fit_request, source.search_id, create_fit_reporter())
+    return source.estimate_effects(replace(request, prefers_fit=True))

@@ -333,6 +333,8 @@ def _run_study(
 
 def _fit_effects(search: "LocalSearch", requests: Sequence["EffectRequest"]) -> None:
     """A refused fit leaves the graph and the other fits as they are."""
+    from msgspec.structs import replace
+
     from fedcausal.cli.analyst_explanation import print_effects
     from fedcausal.effects.fit_messages import FitRequest
 
@@ -358,7 +360,7 @@ def _fit_effects(search: "LocalSearch", requests: Sequence["EffectRequest"]) -> 
         return print_warning(f"the fits cannot share one allowance, so ask for fewer: {error}")
     for request in accepted:
         with warn_about_refusal(request):
-            print_effects(search.request_effects(request), "Fitted effects")
+            print_effects(search.request_effects(replace(request, prefers_fit=True)), "Fitted effects")
 
 
 def _warn_about_columns(study: "LocalStudy") -> None:

@@ -49,6 +49,12 @@ class Adjustment(msgspec.Struct, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, sentences=(*self.sentences, f"{_REFUSAL_PREFIX}{cause}."))
 
 
+def _build_refusal(exposure: str, outcome: str, reason: str) -> Adjustment:
+    subject = f"The total effect of {isolate_name(exposure)} on {isolate_name(outcome)}"
+    sentences = f"{subject} is not identified by adjustment.", reason
+    return Adjustment(exposure=exposure, outcome=outcome, status="not_identified", sentences=sentences)
+
+
 class AdjustmentFinder:
     def __init__(self, graph: GraphDocument, roster: Roster | None = None) -> None:
         subgroups = roster.dictionary.subgroups if roster else ()
@@ -91,30 +97,26 @@ class AdjustmentFinder:
                 sentences=sentences,
             )
 
-        if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
-            reason = f"No test has {join_names(hidden_names)} together with another variable."
-            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
-        if reason := self._describe_population(exposure):
-            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
-        if edge := problem.find_undirected_edge():
-            reason = f"The edge {self._format_path(list(edge))} shows selection bias."
-            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+        if reason := self._describe_records(problem, exposure, outcome):
+            return _build_refusal(exposure, outcome, reason)
         if not problem.mediators:
             sentence = f"The graph shows no effect of {cause} on {result}: it has no possibly causal path."
             return build_result("no_effect", sentence, *self._describe_bounds(x, y), self._assumptions)
-        if reason := self._describe_obstacle(problem, x) or self._describe_selection(
-            problem, exposure, outcome
+        permitted = self._find_permitted_covariates(problem.candidates, pair)
+        if reason := (
+            self._describe_obstacle(problem, x)
+            or self._describe_selector(problem.candidates, exposure, outcome)
+            or self._describe_selected_path(problem, permitted)
         ):
-            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+            return _build_refusal(exposure, outcome, reason)
         largest_sets = (*self._rank_held_sets(problem, pair), problem.candidates)
-        permitted = self._find_permitted_covariates(problem, pair)
         usable_sets = (
             s for given in largest_sets for s in self._list_usable_sets(given & permitted, exposure)
         )
         valid_set = next((given for given in usable_sets if self._is_valid_set(problem, given, pair)), None)
         if valid_set is None:
             reason = f"Every valid set fixes {cause}, which the dictionary derives from variables of the set."
-            return build_result("not_identified", f"{subject} is not identified by adjustment.", reason)
+            return _build_refusal(exposure, outcome, reason)
         preferred = (
             given
             for given in map(self._find_nodes, preferred_sets)
@@ -155,9 +157,18 @@ class AdjustmentFinder:
                 "the search's knowledge"
             )
         preceding = graph.find_nondescendants(x)
-        if preceding >> y & 1 or self._describe_population(exposure):
+        if preceding >> y & 1:
             return self.find_adjustment(exposure, outcome)
+        problem = AdjustmentProblem(graph, x, y, self._find_selectors(pair))
         given = self._list_usable_sets(preceding & (graph.neighbors[x] | graph.neighbors[y]), exposure)[0]
+        # An estimate conditions on the selectors of all of its variables.
+        unaffected = ~graph.find_possible_descendants(1 << x, ~preceding)
+        reasons = (
+            self._describe_selector(unaffected, exposure, name)
+            for name in (outcome, *self._list_names(given))
+        )
+        if reason := self._describe_records(problem, exposure, outcome) or next(filter(None, reasons), ""):
+            return _build_refusal(exposure, outcome, reason)
         names, sites = self._list_names(given), self._list_sites(given | pair)
         subject = f"Assuming no hidden confounding, the total effect of {cause} on {result} is identified"
         sentences = [
@@ -222,6 +233,15 @@ class AdjustmentFinder:
             return f"No permitted set is sure to block the non-causal path {self._format_path(path)}."
         return ""
 
+    def _describe_records(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
+        """Return why the study's records identify no effect, with or without hidden confounding."""
+        if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
+            return f"No test has {join_names(hidden_names)} together with another variable."
+        if reason := self._describe_population(exposure):
+            return reason
+        edge = problem.find_undirected_edge()
+        return f"The edge {self._format_path(list(edge))} shows selection bias." if edge else ""
+
     def _describe_population(self, exposure: str) -> str:
         """Return why selecting the population may condition on an effect of `exposure`."""
         population, dictionary = self._document.population, self._dictionary
@@ -240,19 +260,24 @@ class AdjustmentFinder:
             f"{isolate_name(exposure)} affects the selection."
         )
 
-    def _describe_selection(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
-        """Return why no set is valid once the estimate conditions on the selectors of its variables."""
+    def _describe_selector(self, candidates: int, exposure: str, selected_name: str) -> str:
+        """Return why an estimate must not condition on the selectors of `selected_name`.
+
+        `candidates` are the variables that it may condition on.
+        """
         graph = self._graph
-        pair = 1 << graph.indices[exposure] | 1 << graph.indices[outcome]
         earlier_names = [exposure, *self._list_selector_names(exposure)]
-        for name in self._list_selector_names(outcome):
+        for name in self._list_selector_names(selected_name):
             is_known = name in graph.indices and name not in graph.hidden_names
-            if name not in earlier_names and not (is_known and problem.candidates >> graph.indices[name] & 1):
+            if name not in earlier_names and not (is_known and candidates >> graph.indices[name] & 1):
                 return (
-                    f"{isolate_name(name)} decides where {isolate_name(outcome)} applies, and the graph "
-                    f"does not rule out that {isolate_name(exposure)} affects it."
+                    f"{isolate_name(name)} decides where {isolate_name(selected_name)} applies, and the "
+                    f"graph does not rule out that {isolate_name(exposure)} affects it."
                 )
-        if path := problem.find_open_path(self._find_permitted_covariates(problem, pair)):
+        return ""
+
+    def _describe_selected_path(self, problem: AdjustmentProblem, permitted: int) -> str:
+        if path := problem.find_open_path(permitted):
             return (
                 f"A set that blocks the non-causal path {self._format_path(path)} needs a variable whose "
                 "selector is no permitted covariate."
@@ -264,13 +289,13 @@ class AdjustmentFinder:
         conditioned = given | self._find_selectors(given | pair) & problem.candidates
         return not any(map(problem.find_open_path, {given, conditioned}))
 
-    def _find_permitted_covariates(self, problem: AdjustmentProblem, pair: int) -> int:
-        permitted_names = set(self._list_names(problem.candidates | pair))
+    def _find_permitted_covariates(self, candidates: int, pair: int) -> int:
+        permitted_names = set(self._list_names(candidates | pair))
         # The estimate conditions on these with any set.
         permitted_names.update(*map(self._list_selector_names, self._list_names(pair)))
         return sum(
             1 << node
-            for node in iterate_members(problem.candidates)
+            for node in iterate_members(candidates)
             if permitted_names.issuperset(self._list_selector_names(self._graph.names[node]))
         )
 

@@ -24,6 +24,7 @@ from fedcausal.effects.tails import (
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.dictionary import Dictionary, Subgroup
 from fedcausal.protocol.encoding import Arrays
+from fedcausal.protocol.family_queries import Levels
 from fedcausal.protocol.queries import MarginalQuery, Query
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.queries.family.features import FeatureTable, FeatureTables
@@ -123,6 +124,13 @@ class ReleasedCohort:
         merged_count = self.cohort.noisy_record_count - marginal.observed_count - marginal.missing_count
         noise = self.count_noise * math.sqrt(np.count_nonzero(counts) + 2)
         return not counts.all() and merged_count > max(2 * noise, MAX_MERGED_SHARE * counts.max())
+
+    def miscodes_levels(self, feature: Levels) -> bool:
+        """Return whether a suppressed level gets another value of the indicator `feature` than its own."""
+        if (table := self.tables.get_table(feature)) is None:
+            return False
+        values = table.center + table.unit * table.integers[: len(feature.values)]
+        return not np.allclose(values, feature.values, atol=0.5)
 
     def has_unresolved_tail(self, name: str) -> bool:
         return has_unresolved_tail(self.get_marginal(name), self.count_noise)

@@ -1,6 +1,8 @@
 """Free effects: from a stored fit, else from a family of the search, else from the moments."""
 
+import math
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from typing import cast
 
 from fedcausal.effects import wording
@@ -24,6 +26,8 @@ from fedcausal.runtime.forked_processes import ForkedMap
 MAX_CONTRAST_COUNT = 100
 # The variables of one task of a process.
 _BATCH_SIZE = 4
+# A fit has fewer approximations, so it yields only to intervals that are narrower by this factor.
+_MIN_WIDTH_RATIO = 1.25
 
 
 class EffectEstimator:
@@ -69,18 +73,27 @@ class EffectEstimator:
                     cohort.tables.add_tables(zip(own, own_tables, strict=True))
 
     def estimate_effects(
-        self, question: EffectQuestion, max_count: int = MAX_CONTRAST_COUNT, suggests_set: bool = True
+        self,
+        question: EffectQuestion,
+        max_count: int = MAX_CONTRAST_COUNT,
+        suggests_set: bool = True,
+        prefers_fit: bool = False,
     ) -> list[Effect]:
-        """Return at least one effect, or raise EffectRefusedError with the cause."""
+        """Return at least one effect, or raise EffectRefusedError with the cause.
+
+        Unless `prefers_fit`, the search's answers take precedence over a fit that they clearly improve on.
+        """
         scope = find_scope(self.consortium, question)
-        effects = self.fitted.list_effects(question)
-        # Without covariates the moments are exact, and a family would have to remove all of its own.
-        if not effects and not (obstacle := _describe_obstacle(scope)):
-            if effects := self.moments.estimate_effects(scope, max_count):
-                return effects
+        if fitted_effects := self.fitted.list_effects(question)[:max_count]:
+            with suppress(EffectRefusedError):
+                effects = [] if prefers_fit else self._read_search_effects(scope, max_count)
+                if _is_narrower(effects, fitted_effects):
+                    return effects
+            return fitted_effects
+        if effects := self._read_search_effects(scope, max_count):
+            return effects
+        if not (obstacle := _describe_obstacle(scope)):
             raise EffectRefusedError(wording.describe_too_few_records(question.names))
-        if effects := effects or self.families.estimate_effects(scope):
-            return effects[:max_count]
         if results := [fit.result for fit in select_fits(self.fits, question) if fit.result]:
             raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
         subject = "no stored regression"
@@ -92,12 +105,20 @@ class EffectEstimator:
             + (self._suggest_set(scope) if suggests_set else "")
         )
 
-    def answer_questions(self, questions: Sequence[EffectQuestion]) -> list[Effect]:
+    def _read_search_effects(self, scope: Scope, max_count: int) -> list[Effect]:
+        # Without covariates the moments are exact, and a family would have to remove all of its own.
+        if _describe_obstacle(scope):
+            return self.families.estimate_effects(scope)[:max_count]
+        return self.moments.estimate_effects(scope, max_count)
+
+    def answer_questions(
+        self, questions: Sequence[EffectQuestion], prefers_fit: bool = False
+    ) -> list[Effect]:
         """Return the effects of the first question, calibrated by those of the others, which follow."""
-        effects, controls = self.estimate_effects(questions[0]), []
+        effects, controls = self.estimate_effects(questions[0], prefers_fit=prefers_fit), []
         for question in questions[1:]:
             try:
-                controls += self.estimate_effects(question)
+                controls += self.estimate_effects(question, prefers_fit=prefers_fit)
             except EffectRefusedError as error:
                 raise EffectRefusedError(
                     f"negative control {isolate_name(question.outcome)}: {error}"
@@ -122,6 +143,24 @@ class EffectEstimator:
             except EffectRefusedError:
                 continue
         return ""
+
+
+def _is_narrower(effects: Sequence[Effect], fitted_effects: Sequence[Effect]) -> bool:
+    """Return whether `effects` have a clearly narrower interval for each fitted one, with its sites."""
+
+    def measure_width(effect: Effect) -> float:
+        lower, upper = effect.combined.lower, effect.combined.upper
+        if not effect.is_ratio:
+            return upper - lower
+        return math.log(upper / lower) if lower else math.inf
+
+    by_title = {effect.title: effect for effect in effects}
+    return all(
+        (effect := by_title.get(fitted.title))
+        and {row.site for row in effect.sites} >= {row.site for row in fitted.sites}
+        and _MIN_WIDTH_RATIO * measure_width(effect) < measure_width(fitted)
+        for fitted in fitted_effects
+    )
 
 
 def _describe_obstacle(scope: Scope) -> str:

@@ -28,6 +28,7 @@ from fedcausal.effects.family_projection import (
     reduce_equations,
 )
 from fedcausal.effects.fit_records import Contrast, Estimand
+from fedcausal.effects.hidden_records import bound_merged_scores
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, list_responses
 from fedcausal.effects.newton_step import ScoreEquations, compute_mean_products, stack_equations
@@ -129,14 +130,19 @@ class FamilyEstimator:
             for label in exposure.labels
         )
         estimand = Estimand(question, response.measure, tuple(contrasts), response.share)
+        merged_biases, merged_names = bound_merged_scores(scope, exposure)
+        if merged_names:
+            notes.append(wording.describe_merged_levels(merged_names))
         # By cohort: its most precise estimate, and the variables that restrict its records further.
         best: dict[tuple[str, str], tuple[float, CohortEstimate, list[str]]] = {}
         for location in locations:
             estimates = self._estimate_from_family(scope, estimand, exposure, location)
             names = _list_restricting_names(scope, location.family)
             for item in estimates:
+                key = item.cohort.site, item.cohort.cohort_id
+                item = item._replace(biases=item.biases + merged_biases[key] / item.cohort.scales[0] ** 2)
                 errors = item.predicted_covariances.diagonal() + len(estimates) * item.biases**2 / 4
-                key, error = (item.cohort.site, item.cohort.cohort_id), float(errors[item.is_usable].min())
+                error = float(errors[item.is_usable].min())
                 if key not in best or error < best[key][0]:
                     best[key] = error, item, names
         if not best:

@@ -20,6 +20,7 @@ from fedcausal.effects.baseline_hazard import (
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
 from fedcausal.effects.meta_analysis import Array
+from fedcausal.effects.outcome_shares import estimate_outcome_shares
 from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
@@ -216,6 +217,7 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
             else AbsentSite(site, "no_answer", "did not answer the fit")
         )
     estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
-    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit")):
+    outcome_shares = estimate_outcome_shares(plan, items, solution)
+    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares)):
         return FitResult(effects, cut_estimates=list_cut_estimates(plan, estimates) if plan.is_cut else ())
     return FitResult(refusal="no site released the sums of the exposure")

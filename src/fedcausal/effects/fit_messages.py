@@ -17,7 +17,7 @@ _Share = Annotated[float, Meta(ge=0.001, le=1)]
 FitState = Literal["planned", "running", "waiting", "finished"]
 
 
-class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     exposure: _Name
     outcome: _Name
     given: Annotated[tuple[_Name, ...], Meta(max_length=2000)] = ()
@@ -26,6 +26,8 @@ class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     by: _Name = ""
     # Outcomes that the exposure cannot affect. Their effects follow the outcome's, and calibrate them.
     negative_controls: Annotated[tuple[_Name, ...], Meta(max_length=50)] = ()
+    # A stored fit is returned even if the search's answers give a narrower interval.
+    prefers_fit: bool = False
 
     def list_questions(self) -> list[EffectQuestion]:
         """The outcome's question is first."""

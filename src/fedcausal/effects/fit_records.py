@@ -1,6 +1,6 @@
 """What is stored about a fit: its plan, the starting point of each round, and its result."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -11,11 +11,11 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.family_queries import Family, build_family_query
+from fedcausal.protocol.family_queries import Family, Levels, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
-FIT_CODE_VERSION = 3
+FIT_CODE_VERSION = 4
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
 
@@ -80,6 +80,9 @@ class ModelCohort(msgspec.Struct, frozen=True):
     time_quantiles: tuple[float, ...] = ()
     # For a difference in an ordinal outcome: the most that its suppressed levels can change each contrast.
     tail_biases: tuple[float, ...] = ()
+    # They replace the filters of the plan's family, and also exclude the cohort's suppressed levels.
+    # Unset before code version 4.
+    filters: tuple[Levels, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,8 +111,8 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def fit_id(self) -> str:
         cohorts = [(cohort.site, cohort.cohort_id) for cohort in self.cohorts]
-        content = self.estimand.question, self.model_index, cohorts, self.share, self.code_version
-        return compute_digest(encode_canonical(content))[:16]
+        keys = self.sources if self.code_version >= 4 else cohorts
+        return compute_fit_id(self.estimand.question, self.model_index, keys, self.share, self.code_version)
 
     @property
     def has_constant_baseline(self) -> bool:
@@ -160,7 +163,11 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
             AnswerKey(
                 cohort.site,
                 cohort.cohort_id,
-                build_family_query([replace(own, coefficients=start)], "fit", price.scale_by(self.share)),
+                build_family_query(
+                    [replace(own, coefficients=start, filters=cohort.filters or own.filters)],
+                    "fit",
+                    price.scale_by(self.share),
+                ),
             )
             for cohort, price, own, start in zip(
                 plan.cohorts, plan.prices, families, self.coefficients, strict=True
@@ -205,6 +212,17 @@ class Fit(msgspec.Struct, frozen=True):
     def iterate_answered_keys(self) -> Iterator[AnswerKey]:
         for fit_round in self.rounds:
             yield from fit_round.list_answered_keys(self.plan)
+
+
+def compute_fit_id(
+    question: EffectQuestion,
+    model_index: int,
+    sources: Sequence[tuple[str, str]],
+    share: float,
+    code_version: int = FIT_CODE_VERSION,
+) -> str:
+    """Two fits with one id apply to the same graphs. The id does not depend on the remaining allowances."""
+    return compute_digest(encode_canonical((question, model_index, sources, share, code_version)))[:16]
 
 
 def select_fits(fits: Iterable[Fit], question: EffectQuestion) -> list[Fit]:

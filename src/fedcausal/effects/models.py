@@ -24,8 +24,6 @@ from fedcausal.protocol.family_queries import Family, Feature, Levels, Link, Spl
 MAX_REPORTED_LEVEL_COUNT = 25
 # A variable's indicators share one noise floor, so each further level adds noise to all of them.
 _MAX_COVARIATE_LEVEL_COUNT = 12
-# Of the records.
-_MAX_MERGING_SHARE = 0.05
 _LINKS: Mapping[Measure, Link] = {"odds_ratio": "logit", "risk_ratio": "log", "risk_difference": "identity"}
 
 
@@ -65,6 +63,10 @@ class Scope:
     permitted_levels: Mapping[str, set[int]]
     # `given` and the selectors of its variables, without those that are constant in `subgroups`.
     covariates: list[str]
+
+    @property
+    def regressor_names(self) -> list[str]:
+        return [self.question.exposure, *filter(None, [self.question.by]), *self.covariates]
 
     def describe_restrictions(self) -> str:
         return wording.describe_restrictions(self.subgroups, self.consortium.dictionary.population)
@@ -178,6 +180,8 @@ class Model:
     response_unit: float
     # The indicators of the levels of `by`, but the first.
     modifiers: list[Feature]
+    # By variable: the level that a cohort must release, because the exposure's terms are relative to it.
+    reference_levels: Mapping[str, int]
 
     def list_contrast_weights(self, centers: Sequence[float]) -> Iterator[tuple[tuple[int, float], ...]]:
         """`centers` are what a cohort subtracts from each of `modifiers`."""
@@ -193,28 +197,31 @@ class Model:
 
 
 def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
-    """Leave out the rare levels of the discrete regressors, and return the names of those that had any.
-
-    A level is rare if it is beyond the limit, or if cohorts with many of the records merge it with another.
-    """
-    permitted, names, question = dict(scope.permitted_levels), [], scope.question
-    weights = np.array([item.cohort.noisy_record_count for item in scope.cohorts])
-    for name in (question.exposure, *filter(None, [question.by]), *scope.covariates):
-        if len((variable := scope.get_variable(name)).levels) > 2:
-            is_merged = np.array(
-                [
-                    item.has_merged_levels(name) & (item.get_marginal(name).level_counts == 0)
-                    for item in scope.cohorts
-                ]
-            )
-            shares, levels = weights @ is_merged / weights.sum(), scope.rank_levels(name)
-            limit = MAX_REPORTED_LEVEL_COUNT if name == question.exposure else _MAX_COVARIATE_LEVEL_COUNT
-            kept = [level for level in levels if shares[level] <= _MAX_MERGING_SHARE]
-            kept = kept[:limit] if variable.type == "categorical" else kept
-            if kept != levels or shares.max() > _MAX_MERGING_SHARE:
-                permitted[name] = set(kept)
-                names.append(name)
+    """Limit the levels of the categorical regressors, and return the names of those that had too many."""
+    permitted, names = dict(scope.permitted_levels), []
+    for name in scope.regressor_names:
+        limit = MAX_REPORTED_LEVEL_COUNT if name == scope.question.exposure else _MAX_COVARIATE_LEVEL_COUNT
+        if scope.get_variable(name).type == "categorical" and len(levels := scope.rank_levels(name)) > limit:
+            permitted[name] = set(levels[:limit])
+            names.append(name)
     return dataclasses.replace(scope, permitted_levels=permitted), names
+
+
+def list_level_filters(scope: Scope, response: Response, cohort: ReleasedCohort) -> list[Levels]:
+    """Return a filter for each variable whose suppressed levels the cohort would count as other levels.
+
+    No answer shows that a suppressed level is empty, and a few records of a strong confounder bias an effect.
+    """
+    names, feature = scope.regressor_names, response.family.response
+    # A difference in an ordinal outcome has `tail_biases` instead.
+    if response.measure != "slope" and isinstance(feature, Levels) and cohort.miscodes_levels(feature):
+        names = [*names, feature.variable]
+    level_counts = {name: cohort.get_marginal(name).level_counts for name in names}
+    return [
+        terms.build_indicator(scope.get_variable(name), np.flatnonzero(counts).tolist())
+        for name, counts in level_counts.items()
+        if not counts.all()
+    ]
 
 
 def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> Model:
@@ -246,7 +253,7 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     family = replace(
         response.family,
         terms=(*main_terms, *terms.list_further_terms(features, nested_pairs)),
-        filters=_merge_filters([*response.family.filters, *_list_filters(scope, restricted_names)]),
+        filters=merge_filters([*response.family.filters, *_list_filters(scope, restricted_names)]),
     )
     restriction, count = scope.describe_restrictions(), len(exposure.labels)
     contrasts = tuple(
@@ -261,6 +268,9 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     lines = [item for item in (response.family.response, *exposure.features) if isinstance(item, Spline)]
     notes = [wording.describe_limits(scope.get_variable(item.variable), *item.knots) for item in lines]
     notes += [wording.describe_common_levels(name, len(scope.rank_levels(name))) for name in restricted_names]
+    level_filters = (item for cohort in scope.cohorts for item in list_level_filters(scope, response, cohort))
+    if filtered_names := sorted({item.variable for item in level_filters}):
+        notes.append(wording.describe_excluded_levels(filtered_names))
     estimand = Estimand(
         question,
         response.measure,
@@ -269,7 +279,10 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
         tuple(filter(None, notes)),
         0.0 if modifiers else exposure.share,
     )
-    return Model(estimand, family, len(main_terms), exposure, response.unit, modifiers)
+    references = {question.by: _list_modifier_levels(scope)[0]} if question.by else {}
+    if not is_numeric(scope.get_variable(question.exposure)):
+        references[question.exposure] = scope.rank_levels(question.exposure)[0]
+    return Model(estimand, family, len(main_terms), exposure, response.unit, modifiers, references)
 
 
 def _list_modifier_levels(scope: Scope) -> list[int]:
@@ -289,7 +302,7 @@ def _list_filters(scope: Scope, restricted_names: Sequence[str]) -> Iterator[Lev
         yield terms.build_indicator(scope.get_variable(name), sorted(scope.permitted_levels[name]))
 
 
-def _merge_filters(filters: Sequence[Levels]) -> tuple[Levels, ...]:
+def merge_filters(filters: Sequence[Levels]) -> tuple[Levels, ...]:
     merged: dict[str, tuple[float, ...]] = {}
     for item in filters:
         merged[item.variable] = tuple(map(min, item.values, merged.get(item.variable, item.values)))

@@ -11,7 +11,12 @@ from numpy.typing import NDArray
 
 from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
-from fedcausal.effects.meta_analysis import Array, Estimates, compute_wald_intervals
+from fedcausal.effects.hidden_records import (
+    allow_for_attenuation,
+    bound_suppressed_counts,
+    bound_unmasked_counts,
+)
+from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, Estimates, compute_wald_intervals
 from fedcausal.effects.models import MAX_REPORTED_LEVEL_COUNT, Scope
 from fedcausal.effects.moments import MomentTable
 from fedcausal.effects.odds_ratios import estimate_log_odds_ratios
@@ -35,6 +40,8 @@ from fedcausal.queries.features import scale_feature_map
 # Where this share of a covariance comes from clipped values, their unknown size decides the effect.
 _MAX_CLIPPED_SHARE = 2 / 3
 _MAX_EXTRAPOLATED_SHARE = 0.4
+# Of a level's variance among the pair's records to that among all.
+_MIN_VARIANCE_RATIO = 0.25
 # A difference is not informative if suppressed levels can move the standardized slope by more than this.
 _MAX_SUPPRESSED_SHIFT = 0.5
 # The allowance, as a share of the estimate, is this multiple of the share's square, up to a limit.
@@ -49,6 +56,9 @@ class _Contrast(NamedTuple):
     # For each cohort. An odds ratio has the curve of its logarithm.
     estimates: Estimates | EffectCurve
     is_usable: NDArray[np.bool_]
+    # The arguments of `allow_for_attenuation`.
+    lost_counts: Array
+    influential_counts: Array
     # The variable whose extreme values leave the contrast without an estimate.
     clipped_name: str = ""
     outcome_share: float = 0.0
@@ -68,16 +78,14 @@ class MomentEstimator:
         table = self.load_answers()
         counts = table.feature_counts[:, variables]
         is_selected = np.array([cohort in scope.cohorts for cohort in self._consortium.cohorts])
-        if not len(rows := np.flatnonzero(counts.all(axis=1) & is_selected)):
+        if not len(rows := np.intersect1d(table.find_value_cohorts(variables), np.flatnonzero(is_selected))):
             return []
         self.load_scales(names)
         scales = [select_cohorts(self.scales[name], rows) for name in names]
         moments = table.read_moments(rows, variables, counts.max(axis=0).tolist(), scales)
         scales[EXPOSURE] = calibrate_distribution(moments, EXPOSURE, scales[EXPOSURE])
         moments, scales = restrict_to_pair(moments, scales)
-        contrasts = list(
-            self._list_contrasts(Regression(moments, scales), names[0], names[1], scales, max_count)
-        )
+        contrasts = list(self._list_contrasts(Regression(moments, scales), names, rows, scales, max_count))
         effects = [
             self._combine_cohorts(scope, contrast, rows, moments.record_counts)
             for contrast in contrasts
@@ -118,8 +126,18 @@ class MomentEstimator:
                 self.scales[name] = build_scale(self._consortium.dictionary.get_variable(name), column, width)
 
     def _list_contrasts(
-        self, regression: Regression, exposure: str, outcome: str, scales: list[Scale], max_count: int
+        self,
+        regression: Regression,
+        names: Sequence[str],
+        rows: NDArray[np.intp],
+        scales: list[Scale],
+        max_count: int,
     ) -> Iterator[_Contrast]:
+        (exposure, outcome), cohorts = names, [self._consortium.cohorts[row] for row in rows]
+        suppressed_counts = [bound_suppressed_counts(cohorts, name) for name in names]
+        x_unmasked, y_unmasked = [bound_unmasked_counts(cohorts, name) for name in names]
+        merged_names = [name for name, counts in zip(names, suppressed_counts, strict=True) if counts.any()]
+        merged_notes = (wording.describe_merged_levels(merged_names),) if merged_names else ()
         x, y = map(self._consortium.dictionary.get_variable, (exposure, outcome))
         x_scale, y_scale = scales
         x_levels, y_levels = (
@@ -139,17 +157,27 @@ class MomentEstimator:
             x_contrast = (
                 (x_scale.levels[x_level], x_scale.levels[0]) if isinstance(x_scale, LevelScale) else None
             )
+            # A missing value of one variable matters most in a record on a rare level of the other one.
+            x_counts, y_counts = map(regression.count_influential_records, (EXPOSURE, OUTCOME), scales, terms)
+            counts = np.minimum(x_counts, y_counts)
+            lost_shares = y_unmasked / x_counts.clip(1) + x_unmasked / y_counts.clip(1)
+            attenuation = lost_shares * counts, counts
+            merged_covariances = regression.bound_merged_covariances(terms, scales, suppressed_counts)
             if len(x_levels) == len(y_levels) == 1:
                 title = wording.describe_correlation(x, y)
                 correlations = regression.estimate_correlations(*terms)
-                yield _Contrast("correlation", title, "", correlations, np.isfinite(correlations.variances))
+                is_usable = np.isfinite(correlations.variances)
+                yield _Contrast("correlation", title, "", correlations, is_usable, *attenuation)
             label = wording.describe_exposure(x, x_contrast, step)
             if isinstance(y_scale, LevelScale):
                 ratios = estimate_log_odds_ratios(regression, terms, (x_scale, y_scale), (x_level, y_level))
                 bias_shares, clipped_name = _assess_clipping(
                     regression, terms, scales, (exposure, outcome), ratios.is_usable
                 )
-                curve = ratios._replace(bias_shares=ratios.bias_shares + bias_shares).build_curve(step)
+                curve = ratios._replace(
+                    bias_shares=ratios.bias_shares + bias_shares,
+                    covariance_biases=ratios.covariance_biases + merged_covariances,
+                ).build_curve(step)
                 title = wording.describe_level_outcome(
                     "odds_ratio", y, y_scale.levels[y_level], y_scale.levels[0]
                 )
@@ -160,14 +188,22 @@ class MomentEstimator:
                     label,
                     curve,
                     ratios.is_usable,
+                    *attenuation,
                     clipped_name,
                     shares[1] / max(shares.sum(), 1e-12),
+                    merged_notes,
                 )
             else:
                 # The outcome's variance enters only the sampling error of a slope.
                 terms = terms[EXPOSURE], regression.build_term(OUTCOME, y_scale, y_level, allows_bound=True)
                 values, variances, biases = regression.estimate_slopes(*terms)
                 is_usable = np.isfinite(variances)
+                change, change_noise = regression.estimate_variance_change(terms[EXPOSURE], x_scale)
+                if abs(change) > NORMAL_QUANTILE * change_noise:
+                    factor = 1 / max(1 + change, _MIN_VARIANCE_RATIO)
+                    values, variances = factor * values, factor**2 * variances
+                biases += min(abs(change), NORMAL_QUANTILE * change_noise) * np.abs(values)
+                biases += merged_covariances / terms[EXPOSURE].variances
                 bias_shares, clipped_name = _assess_clipping(
                     regression, terms, scales, (exposure, outcome), is_usable
                 )
@@ -183,7 +219,17 @@ class MomentEstimator:
                 slopes = Estimates(step * values, step**2 * variances, step * biases)
                 notes = (wording.describe_suppressed_levels(outcome),) * bool(tail_biases.any())
                 title = wording.describe_difference(y)
-                yield _Contrast("slope", title, label, slopes, is_usable, clipped_name, notes=notes)
+                yield _Contrast(
+                    "slope",
+                    title,
+                    label,
+                    slopes,
+                    is_usable,
+                    *attenuation,
+                    clipped_name,
+                    0.0,
+                    notes + merged_notes,
+                )
 
     def _combine_cohorts(
         self, scope: Scope, contrast: _Contrast, rows: NDArray[np.intp], record_counts: Array
@@ -196,6 +242,8 @@ class MomentEstimator:
             if isinstance(estimates, EffectCurve)
             else compute_wald_intervals(estimates, site_indices)
         )
+        influential_counts = contrast.influential_counts * contrast.is_usable
+        intervals = allow_for_attenuation(intervals, contrast.lost_counts, influential_counts, site_indices)
         site_counts = np.bincount(site_indices, record_counts * contrast.is_usable)
         sites = tuple(
             SiteInterval(*convert_bounds(measure, bounds), str(site_names[index]), round(site_counts[index]))

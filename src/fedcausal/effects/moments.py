@@ -54,6 +54,7 @@ class MomentTable:
 
     def __init__(self, dictionary: Dictionary, cohorts: Sequence[Cohort], answers: Sequence[Arrays]) -> None:
         self.answers = answers
+        self._is_residual = np.array([bool(dictionary.get_follow_up(name)) for name in dictionary.names])
         self._deviations = np.array([answer["noise_deviation"][0] for answer in answers])
         self._min_counts = np.maximum(
             [cohort.noise_plan.min_record_count for cohort in cohorts], MIN_SIGNAL_TO_NOISE * self._deviations
@@ -68,6 +69,14 @@ class MomentTable:
             self._starts[row, columns] = 1 + np.cumsum(sizes) - sizes
             self._mask_kinds[row, columns] = answer["mask_kinds"]
             self._positions[row, columns] = np.arange(len(columns))
+
+    def find_value_cohorts(self, variables: Sequence[int]) -> NDArray[np.intp]:
+        """Return the cohorts whose features express the values of all `variables`.
+
+        None does for a variable with a follow-up time, whose feature is its residual, outcome - rate * time.
+        """
+        has_values = (self.feature_counts[:, variables] > 0) & ~self._is_residual[variables]
+        return np.flatnonzero(has_values.all(axis=1))
 
     def read_moments(
         self,
@@ -102,7 +111,9 @@ class MomentTable:
         inverse_counts = 1 / pair_counts[:, owners][:, :, owners]
         covariances = products * inverse_counts - means[:, :, owners] * means[:, :, owners].mT
         deviations = self._deviations[cohorts, None, None]
-        own_counts, totals = np.einsum("cii->ci", pair_counts), gram[:, :1, :1]
+        own_counts = np.einsum("cii->ci", pair_counts)
+        # The noise can make a small cohort's total negative.
+        totals = np.maximum(gram[:, :1, :1], self._min_counts[cohorts, None, None])
         if (kinds != NO_MASK).any():
             covariances -= _explain_by_masks(means, pair_counts, totals, deviations, owners, kinds)
         has_both = is_present[:, :, None] & is_present[:, None, :]

@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,14 +14,28 @@ from fedcausal.effects.cohorts import ReleasedCohort, describe_cohort, pool_leve
 from fedcausal.effects.fit import CHEAP_ROUND_SHARE
 from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
-from fedcausal.effects.models import Model, Scope, build_model, list_responses
+from fedcausal.effects.models import (
+    Model,
+    Scope,
+    build_model,
+    list_level_filters,
+    list_responses,
+    merge_filters,
+)
 from fedcausal.effects.results import EffectRefusedError, is_ratio
 from fedcausal.effects.strengths import measure_confounding
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import Price
-from fedcausal.protocol.family_queries import MAX_TERM_COUNT, Curve, Term, build_family_query
+from fedcausal.protocol.family_queries import (
+    MAX_FILTER_COUNT,
+    MAX_TERM_COUNT,
+    Curve,
+    Levels,
+    Term,
+    build_family_query,
+)
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.family.complete_cases import GATE_RHO_SHARE
 from fedcausal.queries.family.release import build_design
@@ -93,11 +107,11 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
     pairs = list(zip(cohorts, scope.consortium.read_answers(cohorts, MomentQuery()), strict=True))
     for index, response in enumerate(responses):
         model = _limit_terms(scope, build_model(scope, response, covariates))
-        rows = [
-            row
-            for item, answer in pairs
-            if (row := _predict_cohort(item, answer, model, own_shares, allowances[item.site]))
-        ]
+        rows = []
+        for item, answer in pairs:
+            filters = list_level_filters(scope, response, item)
+            if row := _predict_cohort(item, answer, model, filters, own_shares, allowances[item.site]):
+                rows.append(row)
         if not rows:
             raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
         model_cohorts, *columns = zip(*rows, strict=True)
@@ -146,11 +160,17 @@ def _predict_cohort(
     cohort: ReleasedCohort,
     moment_answer: Arrays,
     model: Model,
+    level_filters: Sequence[Levels],
     own_shares: Mapping[str, float],
     allowance: Price,
 ) -> tuple[ModelCohort, Array, Array, float] | None:
     """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`."""
-    price, family = allowance.scale_by(_LAST_ROUND_SHARE), model.family
+    price = allowance.scale_by(_LAST_ROUND_SHARE)
+    family = replace(model.family, filters=merge_filters([*model.family.filters, *level_filters]))
+    if len(family.filters) > MAX_FILTER_COUNT or not all(
+        cohort.get_marginal(name).level_counts[level] for name, level in model.reference_levels.items()
+    ):
+        return None
     min_record_count = cohort.cohort.noise_plan.min_record_count
     design = build_design(
         cohort.dictionary,
@@ -202,6 +222,7 @@ def _predict_cohort(
     gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
     gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
     model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
+    model_cohort = replace(model_cohort, filters=family.filters)
     if model.estimand.measure == "slope" and (
         distance := cohort.bound_suppressed_distance(family.response.variable)
     ):

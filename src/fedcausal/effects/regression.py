@@ -154,6 +154,47 @@ class Regression:
             / (x.variances * np.maximum(self.moments.record_counts, 1))
         )
 
+    def compute_values(self, side: int, scale: Scale, term: Term) -> Array:
+        """Return the centered term at each of the scale's levels or points."""
+        values = np.einsum("cpf,cf->cp", scale.features, term.coefficients[:, self.moments.blocks[side]])
+        return np.asarray(values - (values * scale.weights).sum(axis=1, keepdims=True))
+
+    def bound_merged_covariances(
+        self, terms: Sequence[Term], scales: Sequence[Scale], suppressed_counts: Sequence[Array]
+    ) -> Array:
+        """Return the most that the records of suppressed levels add to the terms' covariance.
+
+        They lie on the commonest level of their variable, and can have any value of the other one.
+        """
+        values = list(map(np.abs, map(self.compute_values, (EXPOSURE, OUTCOME), scales, terms)))
+        sums = np.zeros(len(self.moments.record_counts))
+        for side, (scale, counts) in enumerate(zip(scales, suppressed_counts, strict=True)):
+            modal_values = values[side][np.arange(len(sums)), scale.weights.argmax(axis=1)]
+            sums += counts * modal_values * values[1 - side].max(axis=1)
+        return sums / np.maximum(self.moments.record_counts, 1)
+
+    def count_influential_records(self, side: int, scale: Scale, term: Term) -> Array:
+        """Return the records that hold the term's variance, which for a rare level are that level's."""
+        if isinstance(scale, NumericScale):
+            return self.moments.record_counts
+        max_squares = np.square(self.compute_values(side, scale, term)).max(axis=1)
+        return np.asarray(self.moments.record_counts * term.variances / np.maximum(max_squares, 1e-12))
+
+    def estimate_variance_change(self, x: Term, scale: Scale) -> tuple[float, float]:
+        """Return by what share a level's variance is larger among the pair's records, and that share's noise.
+
+        `restrict_to_pair` leaves a change that is within one cohort's noise. The cohorts together show it.
+        """
+        moments, block = self.moments, self.moments.blocks[EXPOSURE]
+        if isinstance(scale, NumericScale) or not x.is_usable.any():
+            return 0.0, 0.0
+        shifts = (moments.pair_means - moments.own_means)[:, block]
+        gradients = np.einsum("cl,clf->cf", self.compute_values(EXPOSURE, scale, x) ** 2, scale.coefficients)
+        weights = x.is_usable * moments.record_counts
+        weights = weights / (weights @ x.variances)
+        noises = np.linalg.norm(gradients * moments.pair_mean_noise[:, block], axis=1) * shifts.any(axis=1)
+        return float(weights @ (gradients * shifts).sum(axis=1)), float(np.linalg.norm(weights * noises))
+
     def compute_bias_shares(self, x: Term, y: Term) -> Array:
         selection_shares = _SELECTION_BIAS_SHARE * self.moments.selection_shifts
         return _ESTIMATE_BIAS_SHARE + x.residual_share + y.residual_share + selection_shares
@@ -172,7 +213,8 @@ def _evaluate_at_common_effect(compute_variances: Callable[[Array], Array], valu
     A cohort that rules out the mean gets the nearest effect that it allows.
     """
     weights = 1 / compute_variances(np.zeros(len(values)))
-    mean = weights @ values / max(weights.sum(), 1e-300)
+    is_used = weights > 0
+    mean = weights[is_used] @ values[is_used] / max(weights[is_used].sum(), 1e-300)
     margins = MIN_SIGNAL_TO_NOISE * np.sqrt(compute_variances(values))
     return compute_variances(np.clip(mean, values - margins, values + margins))
 

@@ -74,8 +74,12 @@ def build_effects(
     estimates: Sequence[CohortEstimate],
     absent_sites: Sequence[AbsentSite],
     source: EffectSource,
+    outcome_shares: Sequence[float] = (),
 ) -> Iterator[Effect]:
-    """Yield the contrasts that some cohort estimates. `absent_sites` are those without any of `estimates`."""
+    """Yield the contrasts that some cohort estimates. `absent_sites` are those without any of `estimates`.
+
+    `outcome_shares` has the outcome's share in each contrast's records. The default is the estimand's.
+    """
     question, names = estimand.question, sorted({item.cohort.site for item in estimates})
     p_value, notes = _test_interaction(estimand, estimates), list(estimand.notes)
     if any(any(item.cohort.tail_biases) for item in estimates):
@@ -112,7 +116,9 @@ def build_effects(
             contrast=contrast.label,
             interaction_p_value=p_value,
         )
-        yield complete_effect(effect, estimand.outcome_share, notes)
+        yield complete_effect(
+            effect, outcome_shares[index] if outcome_shares else estimand.outcome_share, notes
+        )
 
 
 def _allow_for_small_cell(

@@ -26,8 +26,10 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
     """Give each variable its distribution among the pair's records, starting with the largest shift.
 
     Variables from other records keep their regression on it (the selection formula of Pearson and Lawley).
+    Where a variable with levels is restricted, its `own_means` become its `pair_means`.
     """
     covariances, noise, scales = moments.covariances.copy(), moments.noise.copy(), list(scales)
+    own_means = moments.own_means.copy()
     shifts = np.abs(moments.pair_means - moments.own_means)
     shifts *= shifts > MIN_SIGNAL_TO_NOISE * moments.pair_mean_noise
     shifts /= np.sqrt(np.maximum(moments.own_variances, 1e-12))
@@ -75,10 +77,12 @@ def restrict_to_pair(moments: Moments, scales: list[Scale]) -> tuple[Moments, li
         if isinstance(scale, NumericScale):
             variance_noise = _VARIANCE_TO_MEAN_NOISE * moments.pair_mean_noise[rows, block.start]
             noise[rows, block.start, block.start] = np.hypot(term_noise[:, 0, 0], variance_noise)
+        else:
+            own_means[rows, block] = moments.pair_means[rows, block]
         weights = scale.weights.copy()
         weights[rows] = pair_weights
         scales[index] = _replace_weights(scale, weights)
-    return moments._replace(covariances=covariances, noise=noise), scales
+    return moments._replace(covariances=covariances, noise=noise, own_means=own_means), scales
 
 
 def calibrate_distribution(moments: Moments, index: int, scale: Scale) -> Scale:

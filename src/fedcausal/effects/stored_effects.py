@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedcausal.effects import wording
 from fedcausal.effects.fit_records import Fit, select_fits
 from fedcausal.effects.proportional_odds import combine_cuts
-from fedcausal.effects.results import Effect, EffectQuestion
+from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion
 from fedcausal.protocol.roster import Roster
 
 
@@ -17,14 +17,28 @@ class FittedEffects:
     def __init__(self, fits: Sequence[Fit], roster: Roster, withheld_sites: Collection[str]) -> None:
         self.fits = [fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)]
         self.questions = list(dict.fromkeys(fit.plan.estimand.question for fit in self.fits))
+        self._site_names = [site.name for site in roster.sites]
 
     def list_effects(self, question: EffectQuestion) -> list[Effect]:
-        return list_stored_effects(select_fits(self.fits, question))
+        return list(map(self._update_absent_sites, list_stored_effects(select_fits(self.fits, question))))
 
     def list_pair_effects(self, x: str, y: str) -> list[Effect]:
         """Return the effects of every fit of either variable on the other."""
         questions = (item for item in self.questions if {item.exposure, item.outcome} == {x, y})
         return [effect for question in questions for effect in self.list_effects(question)]
+
+    def _update_absent_sites(self, effect: Effect) -> Effect:
+        """A fit lists the sites of the roster that it was planned on, which can differ from the graph's."""
+        absences, present_names = (
+            {item.site: item for item in effect.absent_sites},
+            {i.site for i in effect.sites},
+        )
+        absent_sites = (
+            absences.get(name) or AbsentSite(name, "no_answer", "was not in the graph of the fit")
+            for name in self._site_names
+            if name not in present_names
+        )
+        return replace(effect, absent_sites=tuple(absent_sites))
 
 
 def list_stored_effects(fits: Sequence[Fit]) -> list[Effect]:

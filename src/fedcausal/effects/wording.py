@@ -103,6 +103,17 @@ def describe_suppressed_levels(name: str) -> str:
     )
 
 
+def describe_excluded_levels(names: Sequence[str]) -> str:
+    return f"Each site leaves out any records on levels of {join_some_names(names)} that are too rare there."
+
+
+def describe_merged_levels(names: Sequence[str]) -> str:
+    return (
+        f"A site counts any records on rare levels of {join_some_names(names)} as a common level; "
+        "the interval allows for that, and `effect --fit` leaves them out."
+    )
+
+
 def describe_calibration(calibrated: Interval, control_names: Sequence[str]) -> str:
     return f"Calibrated by {join_some_names(control_names)}: {format_interval(calibrated)}."
 

@@ -13,7 +13,13 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from fedcausal.effects.cohorts import Consortium
+from fedcausal.effects.cohorts import Consortium, ReleasedCohort
+from fedcausal.effects.hidden_records import (
+    MAX_LEVEL_DISTANCE,
+    bound_suppressed_counts,
+    bound_unmasked_counts,
+    compute_attenuation_bias,
+)
 from fedcausal.effects.moments import Moments, MomentTable
 from fedcausal.effects.scales import CohortVariable, LevelScale, Scale, build_scale, select_cohorts
 from fedcausal.evidence.description.distributions import RANK_RESOLUTION, Floats, estimate_moments
@@ -58,6 +64,11 @@ def summarize_groups(
     if not 0 < len(variable.levels) <= limit:
         kind = f"has {len(variable.levels)} levels" if variable.levels else "is continuous"
         raise InputError(f"the groups need a variable with 2 to {limit} levels, and {by!r} {kind}")
+    if consortium.dictionary.get_follow_up(by):
+        raise InputError(
+            f"the groups need a variable without a follow-up time, and {by!r} has one: the sites' "
+            "covariances describe its rate, and not which records have the event"
+        )
     summarizer = _GroupSummarizer(consortium, {by, *(blank.variable for blank in blanks)}, by)
     return [
         summary
@@ -70,7 +81,7 @@ def summarize_groups(
 class _GroupSummarizer:
     def __init__(self, consortium: Consortium, names: set[str], by: str) -> None:
         cohorts, self._dictionary, self._by = consortium.cohorts, consortium.dictionary, by
-        answers = consortium.read_answers(cohorts, MomentQuery())
+        self._cohorts, answers = cohorts, consortium.read_answers(cohorts, MomentQuery())
         self._table = MomentTable(self._dictionary, [item.cohort for item in cohorts], answers)
         self._columns: dict[str, list[CohortVariable | None]] = {
             name: [None] * len(cohorts) for name in names
@@ -94,7 +105,7 @@ class _GroupSummarizer:
         names = self._by, blank.variable
         indices = list(map(self._dictionary.get_index, names))
         feature_counts = self._table.feature_counts[:, indices]
-        if not len(rows := np.flatnonzero(feature_counts.all(axis=1))):
+        if not len(rows := self._table.find_value_cohorts(indices)):
             return
         widths = feature_counts.max(axis=0).tolist()
         group_scale, scale = (
@@ -107,6 +118,10 @@ class _GroupSummarizer:
         group_levels, levels = (self._dictionary.get_variable(name).levels for name in names)
         outcomes = _describe_outcomes(scale, moments, cohorts)
         groups = list(_iterate_groups(group_scale, group_cohorts, moments, outcomes, is_share=bool(levels)))
+        released_cohorts = [self._cohorts[row] for row in rows]
+        groups = [
+            _allow_for_hidden_records(group, released_cohorts, names, scale, outcomes) for group in groups
+        ]
         for group in groups:
             estimates = group.means
             if group is not groups[0]:
@@ -183,6 +198,41 @@ def _iterate_groups(
         missing_noise = math.hypot(count_noise, *(cohort.count_noise for cohort in members)) / total
         missing_share = Estimate(max(1 - count / total, 0.0), missing_noise)
         yield _Group(level, Estimate(round(count), count_noise), missing_share, means)
+
+
+def _allow_for_hidden_records(
+    group: _Group, cohorts: Sequence[ReleasedCohort], names: Sequence[str], scale: Scale, outcomes: _Outcomes
+) -> _Group:
+    """Add to each noise half of the most that suppressed levels and unmasked missing values can change.
+
+    `names` are the variable of the groups and the described one.
+    """
+    by, name = names
+    values, count = np.array([item.value for item in group.means]), group.size.value
+    is_modal = [cohort.get_marginal(by).level_counts.argmax() == group.level for cohort in cohorts]
+    merged_count = float(bound_suppressed_counts(cohorts, by) @ is_modal)
+    lost_count = float(bound_unmasked_counts(cohorts, name).sum())
+    # The group's count divides its distance from the overall mean.
+    relative_error = math.hypot(compute_attenuation_bias(lost_count / count), 2 * group.size.noise / count)
+    biases = relative_error * np.abs(values - outcomes.means.mean(axis=0))
+    if isinstance(scale, LevelScale):
+        biases += merged_count / count * np.maximum(values, 1 - values)
+        np.add.at(biases, scale.weights.argmax(axis=1), bound_suppressed_counts(cohorts, name) / count)
+    else:
+        biases += merged_count / count * MAX_LEVEL_DISTANCE * math.sqrt(outcomes.variances.mean())
+
+    def widen_estimate(estimate: Estimate, bias: float) -> Estimate:
+        return replace(estimate, noise=math.hypot(estimate.noise, bias / 2))
+
+    # With a mask, the records that have the variable are the difference of two sums.
+    has_mask = any(cohort.get_marginal(name).needs_mask for cohort in cohorts)
+    count_bias = math.hypot(merged_count + lost_count, 2 * group.size.noise * has_mask)
+    return _Group(
+        group.level,
+        widen_estimate(group.size, count_bias),
+        widen_estimate(group.missing_share, count_bias / count),
+        list(map(widen_estimate, group.means, biases.tolist())),
+    )
 
 
 def _pool_deviation(record_counts: Floats, outcomes: _Outcomes, groups: Sequence[_Group]) -> float:

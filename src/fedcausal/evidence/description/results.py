@@ -78,6 +78,8 @@ class Description(msgspec.Struct, frozen=True, kw_only=True):
     differences: tuple[SiteDifference, ...]
     # No number depends on their records.
     withheld_sites: tuple[str, ...]
+    # With `by`: the requested variables that have a follow-up time, and so no numbers.
+    timed_variables: tuple[str, ...] = ()
 
     @property
     def is_grouped(self) -> bool:

@@ -6,6 +6,7 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from fedcausal.effects.cohorts import Consortium
+from fedcausal.effects.hidden_records import CONTINUOUS_NOISE_RATIO
 from fedcausal.evidence.description.distributions import estimate_quartiles
 from fedcausal.evidence.description.groups import summarize_groups
 from fedcausal.evidence.description.results import Description, DescriptionRequest, Estimate, VariableSummary
@@ -17,9 +18,6 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.dictionary_types import get_declared_type
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import Roster
-
-# A continuous variable spends only 0.3 of its rho on the histogram that has its counts.
-_CONTINUOUS_NOISE_RATIO = 1.8
 
 
 def describe_variables(
@@ -55,6 +53,7 @@ def describe_variables(
         summaries=tuple(summaries),
         differences=tuple(find_site_differences(dictionary, all_marginals)),
         withheld_sites=tuple(site.name for site in roster.sites if site.name in withheld_sites),
+        timed_variables=tuple(name for name in marginals if request.by and dictionary.get_follow_up(name)),
     )
 
 
@@ -105,7 +104,7 @@ def _summarize_cohorts(blank: VariableSummary, cohorts: Sequence[SiteMarginal]) 
 
 def _add_counts(counts: Sequence[int], cohorts: Sequence[SiteMarginal]) -> Estimate:
     """A count of 0 has failed the count gate."""
-    ratio = 1.0 if cohorts[0].marginal.variable.is_discrete else _CONTINUOUS_NOISE_RATIO
+    ratio = 1.0 if cohorts[0].marginal.variable.is_discrete else CONTINUOUS_NOISE_RATIO
     pairs = [(count, ratio * cohort.count_noise) for count, cohort in zip(counts, cohorts, strict=True)]
     return Estimate(
         sum(counts),

@@ -39,6 +39,11 @@ def list_caveats(description: Description) -> list[str]:
         caveats.insert(0, f"All numbers are of population {description.population}.")
     if description.by:
         caveats.append("SMD is the standardized difference from the first group. Nothing is adjusted.")
+    if description.timed_variables:
+        caveats.append(
+            "The sites release no counts by group of a variable with a follow-up time: "
+            f"{join_some_names(description.timed_variables)}. `fedcausal effect` compares the groups' rates."
+        )
     if description.withheld_sites:
         caveats.append(
             f"The evidence of {join_some_names(description.withheld_sites)} is withheld, and in no number."

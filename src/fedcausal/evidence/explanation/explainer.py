@@ -184,7 +184,7 @@ class PairExplainer:
         """Raise InputError, with the cause, if no stored answer gives an estimate."""
         estimator = self.get_estimator([request])
         with _refuse_failed_estimate():
-            return estimator.answer_questions(request.list_questions())
+            return estimator.answer_questions(request.list_questions(), request.prefers_fit)
 
     def find_adjustment(
         self, exposure: str, outcome: str, assumes_no_hidden_confounding: bool = False

@@ -109,6 +109,6 @@ export class EffectForm {
         status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS });
       }
     }
-    return this.loadEffects(body.effects[0]);
+    return this.loadEffects({ ...body.effects[0], prefers_fit: true });
   }
 }

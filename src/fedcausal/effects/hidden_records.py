@@ -1,0 +1,132 @@
+"""Allowances for the records that a search's answers miscode, because the count gate hides their number.
+
+The records of a suppressed level get the features of the commonest level, and those with an unmasked missing
+value get average features. See journal/hidden-records.md.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.effects.cohorts import ReleasedCohort
+from fedcausal.effects.meta_analysis import Array, Intervals
+from fedcausal.effects.models import Exposure, Scope
+from fedcausal.effects.results import is_numeric
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.queries.marginal.answer import MAX_UNMASKED_SHARE
+
+# A site takes a noisy count of missing values for 0 up to 3 deviations, and the true count can be higher.
+_UNMASKED_TO_NOISE = 4.0
+# A continuous variable spends only 0.3 of its rho on the histogram that has its counts.
+CONTINUOUS_NOISE_RATIO = 1.8
+_MAX_LOST_SHARE = 0.75
+# In standard deviations: the most that the records of a suppressed level differ in a numeric variable.
+MAX_LEVEL_DISTANCE = 3.0
+
+
+def bound_suppressed_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
+    """Return each cohort's records on suppressed levels. An ordinal variable has `tails.py` instead."""
+    has_suppressed_level = [
+        marginal.variable.type != "ordinal" and not marginal.level_counts.all()
+        for marginal in (cohort.get_marginal(name) for cohort in cohorts)
+    ]
+    return _bound_uncounted_records(cohorts, name, has_suppressed_level)
+
+
+def bound_unmasked_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
+    """Return each cohort's records that lack the variable, and that the moments take for average ones."""
+    marginals = [cohort.get_marginal(name) for cohort in cohorts]
+    is_unmasked = [not marginal.needs_mask for marginal in marginals]
+    is_discrete = marginals[0].variable.is_discrete
+    noises = np.array([item.count_noise if is_discrete else _get_continuous_noise(item) for item in cohorts])
+    limits = is_unmasked * np.maximum(
+        _UNMASKED_TO_NOISE * noises, [MAX_UNMASKED_SHARE * item.observed_count for item in marginals]
+    )
+    return np.minimum(limits, _bound_uncounted_records(cohorts, name, is_unmasked)) if is_discrete else limits
+
+
+def _get_continuous_noise(cohort: ReleasedCohort) -> float:
+    """Return the noise on a continuous variable's count. Its smaller rho does not raise the floor's noise."""
+    plan = cohort.cohort.noise_plan
+    rho = get_round_price(plan.price, "marginals", plan.min_record_count).rho
+    return max(cohort.count_noise, CONTINUOUS_NOISE_RATIO * math.sqrt(len(cohort.all_marginals) / (2 * rho)))
+
+
+def _bound_uncounted_records(cohorts: Sequence[ReleasedCohort], name: str, is_used: Sequence[bool]) -> Array:
+    """Return each cohort's records in no released count of a discrete variable, or 0 unless `is_used`.
+
+    An interval allows for the cohorts' mean, so each count is raised by the noise on that mean.
+    """
+    counts = np.zeros(len(cohorts))
+    for index in np.flatnonzero(is_used).tolist():
+        cohort, marginal = cohorts[index], cohorts[index].get_marginal(name)
+        noise = cohort.count_noise * math.sqrt((np.count_nonzero(marginal.level_counts) + 2) / sum(is_used))
+        counts[index] = (
+            cohort.cohort.noisy_record_count - marginal.observed_count - marginal.missing_count + noise
+        )
+    return counts.clip(0)
+
+
+def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[str, str], Array], list[str]]:
+    """Return the most that suppressed levels add to each contrast, times the intercept's information.
+
+    The keys are each cohort's site and id. Also return the variables that have such levels.
+    """
+    question, cohorts = scope.question, scope.cohorts
+    names = question.outcome, *scope.regressor_names
+    counts = {name: bound_suppressed_counts(cohorts, name) for name in names}
+    bounds = {(item.site, item.cohort.cohort_id): np.zeros(len(exposure.features)) for item in cohorts}
+    for index in np.flatnonzero(sum(counts.values())):
+        cohort, outcome = cohorts[index], scope.get_variable(question.outcome)
+        max_residual = 1.0
+        if is_numeric(outcome):
+            max_residual = max(
+                MAX_LEVEL_DISTANCE * math.sqrt(cohort.get_variance(outcome.name)),
+                float(bool(cohort.dictionary.get_follow_up(outcome.name))),
+            )
+        leverages = np.zeros(len(exposure.features))
+        for column, table in enumerate(map(cohort.tables.get_table, exposure.features)):
+            if table:
+                limit = MAX_LEVEL_DISTANCE * table.deviation
+                is_level = not is_numeric(scope.get_variable(question.exposure))
+                distance = table.magnitude if is_level else min(table.magnitude, limit)
+                leverages[column] = exposure.step * distance / table.deviation**2
+        scores = leverages * sum(item[index] for name, item in counts.items() if name != question.exposure)
+        if own_count := counts[question.exposure][index]:
+            # These records lie on the exposure's commonest level.
+            level_counts = cohort.get_marginal(question.exposure).level_counts
+            scores += own_count * level_counts.sum() / level_counts.max()
+        bounds[cohort.site, cohort.cohort.cohort_id] = max_residual * scores
+    return bounds, [name for name, item in counts.items() if item.any()]
+
+
+def compute_attenuation_bias(lost_share: float) -> float:
+    """Return the bias, relative to the estimate, if `lost_share` of a group's records count as average."""
+    return 1 / (1 - min(lost_share, _MAX_LOST_SHARE)) - 1
+
+
+def allow_for_attenuation(
+    intervals: Intervals, lost_counts: Array, record_counts: Array, site_indices: NDArray[np.intp]
+) -> Intervals:
+    """Extend each bound that is further from the null, since average values only shrink an effect.
+
+    Each cohort's effect rests on `record_counts` records, of which up to `lost_counts` count as average ones.
+    """
+
+    def extend_bound(bounds: Array, is_used: NDArray[np.bool_]) -> Array:
+        share = lost_counts[is_used].sum() / max(record_counts[is_used].sum(), 1.0)
+        bounds, side = bounds.copy(), 2 if bounds[0] > 0 else 1
+        bounds[side] = bounds[0] + math.copysign(
+            math.hypot(bounds[side] - bounds[0], bounds[0] * compute_attenuation_bias(share)), side - 1.5
+        )
+        return bounds
+
+    is_used = record_counts > 0
+    site_rows = zip(intervals.sites, intervals.site_indices, strict=True)
+    return intervals._replace(
+        sites=np.array([extend_bound(row, is_used & (site_indices == index)) for row, index in site_rows]),
+        combined=extend_bound(intervals.combined, is_used),
+        prediction=None if intervals.prediction is None else extend_bound(intervals.prediction, is_used),
+    )

@@ -1,0 +1,160 @@
+"""Effects whose variables have suppressed levels, or missing values that the count gate hides."""
+
+import math
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedcausal.effects.estimator import EffectEstimator
+from fedcausal.effects.fit import run_fit
+from fedcausal.effects.results import EffectQuestion
+from fedcausal.protocol.dictionary import Tier
+from tests.support.effect_studies import create_study
+
+ROW_COUNT = 100_000
+
+
+def draw_binary(rng, log_odds):
+    return rng.logistic(size=ROW_COUNT) < log_odds
+
+
+def draw_columns(rng):
+    """The drug affects only `ldl`, and the two common agents have equal risks."""
+    age, (is_rare, is_third) = rng.normal(size=ROW_COUNT), rng.random((2, ROW_COUNT)) < 250 / ROW_COUNT
+    drug = draw_binary(rng, -3.0 + 4 * is_rare)
+    return {
+        "age": age,
+        "haemophilia": is_rare,
+        "diagnosis": np.where(is_rare, 3, rng.choice(3, ROW_COUNT, p=[0.6, 0.3, 0.1])),
+        "drug": drug,
+        "agent": np.where(is_third, 2, rng.random(ROW_COUNT) < 0.4),
+        "bleed": draw_binary(rng, -2.6 + 3.5 * is_rare + 0.3 * age),
+        "stroke": draw_binary(rng, np.where(is_third, 2.0, -4.8)),
+    }
+
+
+@cache
+def get_study():
+    return create_study(draw_columns, site_count=6)
+
+
+def assert_covers(effect, expected):
+    assert effect.combined.lower < expected < effect.combined.upper, effect.combined
+
+
+@pytest.mark.parametrize("covariate", ["haemophilia", "diagnosis"])
+def test_fit_leaves_out_the_suppressed_level_of_a_confounder(covariate):
+    [effect] = get_study().fit_effects("drug", "bleed", ("age", covariate))
+    assert_covers(effect, 1)
+    assert effect.combined.upper < 1.35 and f"levels of {covariate} that are too rare" in effect.sentence
+
+
+def test_suppressed_level_of_the_exposure_does_not_join_the_reference():
+    [fitted], [free] = (
+        get_study().fit_effects("agent", "stroke"),
+        get_study().estimate_effects("agent", "stroke"),
+    )
+    assert_covers(fitted, 1)
+    assert_covers(free, 1)
+    assert "rare levels of agent" in free.sentence
+
+
+def draw_uneven_columns(rng):
+    """Level 2 of `ward` is common at about half of the sites, and a suppressed confounder at the others."""
+    is_rare = rng.random(ROW_COUNT) < rng.choice([0.003, 0.1])
+    return {
+        "ward": np.where(is_rare, 2, rng.random(ROW_COUNT) < 0.4),
+        "drug": (drug := draw_binary(rng, -3.5 + 4 * is_rare)),
+        "score": 3.0 * is_rare + 0.2 * drug + rng.normal(size=ROW_COUNT),
+    }
+
+
+def test_each_site_filters_only_its_own_suppressed_levels():
+    study = create_study(draw_uneven_columns, site_count=6)
+    [plan] = study.plan_fits("drug", "score", ["ward"])
+    assert {tuple(item.values for item in cohort.filters) for cohort in plan.cohorts} == {(), ((1, 1, 0),)}
+    assert_covers(run_fit(plan, study.sites).result.effects[0], 0.2)
+
+
+def test_regression_of_the_search_allows_for_a_level_that_only_some_sites_release():
+    def draw_binary_ward(rng):
+        columns = draw_uneven_columns(rng)
+        return columns | {"ward": columns["ward"] == 2}
+
+    tiers = [Tier(name, rank) for rank, name in enumerate(["ward", "drug", "score"])]
+    study = create_study(draw_binary_ward, site_count=6, tiers=tiers)
+    [effect] = study.read_effects("drug", "score", ["ward"])
+    assert effect.source == "family" and len(effect.sites) == 6
+    assert all(row.lower < 0.2 < row.upper for row in effect.sites), effect.sites
+
+
+def test_site_without_the_reference_level_gets_no_estimate():
+    probabilities = iter([[0.6, 0.2, 0.2]] * 3 + [[0.0, 0.5, 0.5]])
+
+    def draw_agents(rng):
+        return {"agent": rng.choice(3, ROW_COUNT, p=next(probabilities)), "score": rng.normal(size=ROW_COUNT)}
+
+    for effect in create_study(draw_agents).fit_effects("agent", "score"):
+        assert [row.site for row in effect.sites] == ["0", "1", "2"]
+
+
+@pytest.mark.parametrize("missing_count", [150, 250, 400])
+def test_few_missing_values_among_the_exposed_do_not_shrink_a_free_effect(missing_count):
+    def draw_lipids(rng):
+        drug = rng.random(ROW_COUNT) < 0.01
+        is_missing = drug & (rng.random(ROW_COUNT) < missing_count / drug.sum())
+        return {"drug": drug, "ldl": np.ma.array(rng.normal(150 - 50 * drug, 25), mask=is_missing)}
+
+    effect = create_study(draw_lipids, site_count=8).estimate_effects("drug", "ldl")[-1]
+    assert_covers(effect, -50)
+    assert effect.combined.upper < -25
+
+
+def test_negative_noisy_total_of_one_cohort_leaves_the_effects_of_the_others():
+    def draw_labs(rng):
+        first = rng.normal(size=ROW_COUNT)
+        return {
+            "first": first,
+            "second": np.ma.array(first + rng.normal(size=ROW_COUNT), mask=rng.random(ROW_COUNT) < 0.3),
+            "ward": rng.choice(3, ROW_COUNT),
+        }
+
+    estimator = create_study(draw_labs, site_count=3).estimator
+    answers = estimator.moments.load_answers().answers
+    answers[0] = {**answers[0], "gram": np.append(-1000, answers[0]["gram"][1:])}
+    with np.errstate(invalid="raise"):
+        slope = estimator.estimate_effects(EffectQuestion("first", "second"))[-1]
+        differences = estimator.estimate_effects(EffectQuestion("ward", "second"))
+    assert abs(slope.combined.estimate - 1) < 0.05
+    assert {row.site for effect in (slope, *differences) for row in effect.sites} == {"1", "2"}
+
+
+def test_e_value_of_a_subgroup_uses_the_share_of_the_outcome_there():
+    def draw_admissions(rng):
+        dialysis, drug = draw_binary(rng, -2.0), draw_binary(rng, -0.3)
+        admitted = draw_binary(rng, np.where(dialysis, -0.45, -3.6) + 1.1 * drug)
+        return {"dialysis": dialysis, "drug": drug, "admitted": admitted}
+
+    effects = create_study(draw_admissions).fit_effects("drug", "admitted", by="dialysis")
+    ratios = effects[0].combined.estimate, math.sqrt(effects[1].combined.estimate)
+    expected = [ratio + math.sqrt(ratio * (ratio - 1)) for ratio in ratios]
+    assert [effect.e_value.estimate for effect in effects] == pytest.approx(expected, rel=0.01)
+
+
+def test_stored_fit_lists_exactly_the_other_sites_of_the_graph():
+    study, question = get_study(), EffectQuestion("drug", "bleed", ("age",))
+    earlier = create_study(draw_columns, site_count=4)
+    fit = run_fit(earlier.plan_fits("drug", "bleed", ["age"])[0], earlier.sites)
+    roster = replace(study.roster, sites=(*earlier.roster.sites, study.roster.sites[5]))
+    [effect] = EffectEstimator(roster, study.sites, fits=[fit]).fitted.list_effects(question)
+    assert [item.site for item in effect.absent_sites] == ["5"]
+
+
+def test_noisier_fit_does_not_displace_a_narrower_free_estimate():
+    study, question = get_study(), EffectQuestion("age", "bleed")
+    fit = run_fit(study.plan_fits("age", "bleed", share=0.03)[0], study.sites)
+    estimator = EffectEstimator(study.roster, study.sites, fits=[fit])
+    assert estimator.estimate_effects(question) == study.estimate_effects("age", "bleed")
+    assert estimator.estimate_effects(question, prefers_fit=True) == list(fit.result.effects)
