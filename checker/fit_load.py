@@ -20,6 +20,7 @@ TRUE_EFFECTS = {
 _SHARES = (0.08, 0.12, 0.2)
 _SUBMISSION_PROBABILITY = 0.5
 _SUBMISSION_TIMEOUT = 1.5
+FINAL_FIT_STATES = "finished", "failed"
 _POLL_INTERVAL = 0.5
 
 
@@ -44,7 +45,7 @@ class FitLoad:
         analyst = self._analyst
         while time.time() < get_deadline():
             statuses = analyst.retry_request("GET", "/v1/fits", deadline=time.time() + 5, urls=get_urls())
-            if statuses is not None and all(status["state"] == "finished" for status in statuses):
+            if statuses is not None and all(status["state"] in FINAL_FIT_STATES for status in statuses):
                 break
             time.sleep(_POLL_INTERVAL)
         for url in get_urls():

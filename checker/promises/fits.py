@@ -8,7 +8,7 @@ from itertools import pairwise
 import msgspec
 
 from checker.exports import Exports
-from checker.fit_load import TRUE_EFFECTS
+from checker.fit_load import FINAL_FIT_STATES, TRUE_EFFECTS
 from checker.history import Exchange
 from checker.observations import Observations
 from checker.wire import Json
@@ -78,7 +78,7 @@ def check_fit_charges(
 
 def check_fit_completion(observations: Observations) -> Iterator[str]:
     for fit_id, reads in list_fit_reads(observations).items():
-        if (status := reads[-1][1])["state"] != "finished":
+        if (status := reads[-1][1])["state"] not in FINAL_FIT_STATES:
             yield f"fit {fit_id} is {status['state']} after every fault has ended: {status['detail']}"
 
 

@@ -35,6 +35,7 @@ from fedcausal.effects.fit_messages import (
     FitRequest,
     FitStatus,
     build_effect_request,
+    check_fit_results,
 )
 from fedcausal.evidence.description.results import Description, DescriptionRequest
 from fedcausal.evidence.explanation.explainer import Explanation
@@ -382,7 +383,7 @@ class Client:
         if fit:
             # A newer graph may be published during the fit.
             search_id = self.get_graph(search_id).search_id if search_id == api.LATEST else search_id
-            self.run_fits(FitRequest((request,), share), search_id)
+            check_fit_results(self.run_fits(FitRequest((request,), share), search_id))
             request = msgspec.structs.replace(request, prefers_fit=True)
         return self.request_effects(request, search_id)
 
@@ -399,10 +400,13 @@ class Client:
         search_id: str = api.LATEST,
         on_progress: Callable[[FitStatus], None] | None = None,
     ) -> list[FitStatus]:
-        """Submit the fits that are not stored yet, and wait for all of them, through any outage."""
+        """Submit the fits that are not stored yet, and wait for all of them, through any outage.
+
+        Each returned status is "finished", or "failed" with the cause in its `detail`.
+        """
         statuses = list(self._call_slow(endpoints.SUBMIT_FIT, request, search_id=search_id).fits)
         for index, status in enumerate(statuses):
-            while status.state != "finished":
+            while status.is_active:
                 if on_progress:
                     on_progress(status)
                 try:

@@ -9,7 +9,7 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import WORK_PATH, WorkPoll
-from fedcausal.coordinator.searches import run
+from fedcausal.coordinator import retries
 from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.workers import pool
 from fedcausal.protocol.dictionary import Dictionary
@@ -100,12 +100,12 @@ def test_killed_workers_pause_a_search_and_never_fail_it(cluster, create_site, m
         os.kill(worker._process.pid, signal.SIGKILL)
         return await run_task(worker, *arguments)
 
-    monkeypatch.setattr(run, "_STARVATION_PAUSE", 0.2)
+    monkeypatch.setattr(retries, "_STARVATION_PAUSE", 0.2)
     with monkeypatch.context() as patch:
         patch.setattr(pool._Worker, "run_task", kill_worker)
         search_id = cluster.submit_search()
         assert "may lack memory" in cluster.wait_for_state(search_id, "paused").pause_reason
-        wait_until(lambda: len(killed_pids) > run._MAX_CRASH_COUNT)
+        wait_until(lambda: len(killed_pids) > retries._MAX_CRASH_COUNT)
     check_graph(cluster, search_id, [site], {})
 
 

@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.searches import run
+from fedcausal.coordinator import retries
 from fedcausal.coordinator.workers import liveness, messages, pool
 from testbed.coordinator_cluster import wait_until
 from tests.coordinator.test_replicas import run_command
@@ -51,11 +51,11 @@ def test_lack_of_memory_pauses_a_search_and_no_worker_is_reused(cluster, create_
         starved_pids.append(worker._process.pid)
         return messages.Failure(messages.WorkerStarvedError.__name__, "ran out of memory"), b""
 
-    monkeypatch.setattr(run, "_STARVATION_PAUSE", 0.2)
+    monkeypatch.setattr(retries, "_STARVATION_PAUSE", 0.2)
     with monkeypatch.context() as patch:
         patch.setattr(pool._Worker, "_send_and_receive", report_lack_of_memory)
         search_id = cluster.submit_search()
         assert "ran out of memory" in cluster.wait_for_state(search_id, "paused").pause_reason
-        wait_until(lambda: len(starved_pids) > run._MAX_CRASH_COUNT)
+        wait_until(lambda: len(starved_pids) > retries._MAX_CRASH_COUNT)
     assert len(set(starved_pids)) == len(starved_pids)
     check_graph(cluster, search_id, [site], {})

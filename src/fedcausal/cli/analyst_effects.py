@@ -161,7 +161,7 @@ def create_fit_reporter() -> Callable[["FitStatus"], None]:
     def report_status(status: "FitStatus") -> None:
         line = f"Fit {status.fit_id}: round {status.round_count}"
         line += f", {status.detail}" if status.state == "waiting" else ""
-        if status.state != "finished" and line not in shown:
+        if status.is_active and line not in shown:
             shown.add(line)
             print_line(line, "dim", stderr=True)
 
@@ -185,7 +185,7 @@ def _run_fit(
     from msgspec.structs import replace
 
     from fedcausal.cli.analyst_source import ClusterSource
-    from fedcausal.effects.fit_messages import FitRequest
+    from fedcausal.effects.fit_messages import FitRequest, check_fit_results
 
     if not isinstance(source, ClusterSource):
         raise InputError(
@@ -203,5 +203,5 @@ def _run_fit(
     if estimate.share and not is_confirmed and sys.stdin.isatty():
         typer.confirm("Spend it?", abort=True, err=True)
     fit_request = FitRequest((request,), share, min(estimate.share, 1.0))
-    source.client.run_fits(fit_request, source.search_id, create_fit_reporter())
+    check_fit_results(source.client.run_fits(fit_request, source.search_id, create_fit_reporter()))
     return source.estimate_effects(replace(request, prefers_fit=True))

@@ -84,6 +84,12 @@ class EffectEstimator:
         Unless `prefers_fit`, the search's answers take precedence over a fit that they clearly improve on.
         """
         scope = find_scope(self.consortium, question)
+        results = [fit.result for fit in select_fits(self.fits, question) if fit.result]
+        failure = next(
+            (f"the stored fit has no result: {item.refusal}" for item in results if item.refusal), ""
+        )
+        if failure and prefers_fit:
+            raise EffectRefusedError(failure)
         if fitted_effects := self.fitted.list_effects(question)[:max_count]:
             with suppress(EffectRefusedError):
                 effects = [] if prefers_fit else self._read_search_effects(scope, max_count)
@@ -94,8 +100,8 @@ class EffectEstimator:
             return effects
         if not (obstacle := _describe_obstacle(scope)):
             raise EffectRefusedError(wording.describe_too_few_records(question.names))
-        if results := [fit.result for fit in select_fits(self.fits, question) if fit.result]:
-            raise EffectRefusedError(f"the stored fit has no result: {results[0].refusal}")
+        if failure:
+            raise EffectRefusedError(failure)
         subject = "no stored regression"
         if not self.consortium.has_plan:
             subject = "a site withholds the search's regressions, no stored fit"

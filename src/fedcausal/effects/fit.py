@@ -18,7 +18,7 @@ from fedcausal.effects.baseline_hazard import (
     update_baseline,
 )
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
-from fedcausal.effects.fit_records import Fit, FitPlan, FitResult, FitRound
+from fedcausal.effects.fit_records import MAX_ROUND_COUNT, Fit, FitPlan, FitResult, FitRound
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.outcome_shares import estimate_outcome_shares
 from fedcausal.effects.proportional_odds import list_cut_estimates
@@ -31,7 +31,7 @@ from fedcausal.queries.family.answer import decode_family_answer
 
 # Each cheap round's part of the price.
 CHEAP_ROUND_SHARE = 0.06
-MAX_CHEAP_ROUND_COUNT = 6
+MAX_CHEAP_ROUND_COUNT = MAX_ROUND_COUNT - 1
 # After a step of this size, in the predictor's units, the error is small enough for the last round.
 _MAX_FINAL_STEP = 0.25
 # The limit is lower if the main effects' squared steps exceed their variances by this ratio.
@@ -52,6 +52,11 @@ def start_fit(plan: FitPlan) -> Fit:
         build_constant_baseline(item.time_quantiles[-1]) for item in plan.cohorts if item.time_quantiles
     )
     return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts, baselines=baselines),))
+
+
+def resume_fit(fit: Fit) -> Fit:
+    """Return an interrupted fit at the round that it could not end, and any other as it is."""
+    return Fit(fit.plan, fit.rounds) if fit.is_interrupted else fit
 
 
 def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:

@@ -7,14 +7,14 @@ import msgspec
 from msgspec import Meta
 
 from fedcausal.effects.fit_records import Fit
-from fedcausal.effects.results import EffectQuestion, RequestedMeasure
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError, RequestedMeasure
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.errors import InputError
 
 _Name = Annotated[str, Meta(max_length=256)]
 _Share = Annotated[float, Meta(ge=0.001, le=1)]
-# "planned": only estimated so far. "waiting": too few sites answer.
-FitState = Literal["planned", "running", "waiting", "finished"]
+# "planned": only estimated so far. "waiting": too few sites answer. "failed": it ended without effects.
+FitState = Literal["planned", "running", "waiting", "finished", "failed"]
 
 
 class EffectRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -86,6 +86,19 @@ class FitStatus(msgspec.Struct, frozen=True, kw_only=True):
     submitted_by: str = ""
     submitted_at: float | None = None
 
+    @property
+    def is_active(self) -> bool:
+        return self.state in ("running", "waiting")
+
+
+def check_fit_results(statuses: Iterable[FitStatus]) -> None:
+    """Raise EffectRefusedError unless each of the ended fits has effects.
+
+    Before release 0.11.0, a failed fit was stored as finished, with the cause in its `detail`.
+    """
+    if failures := [f"fit {item.fit_id} has no result: {item.detail}" for item in statuses if item.detail]:
+        raise EffectRefusedError("; ".join(failures))
+
 
 class FitEstimate(msgspec.Struct, frozen=True):
     fits: tuple[FitStatus, ...]
@@ -113,15 +126,21 @@ def describe_fit(fit: Fit, state: FitState = "planned") -> FitStatus:
 
 
 def summarize_fits(
-    statuses: list[FitStatus], remaining_share: float, refreshed_sites: Sequence[str] = ()
+    statuses: list[FitStatus],
+    remaining_share: float,
+    refreshed_sites: Sequence[str] = (),
+    paid_share: float = 0.0,
 ) -> FitEstimate:
+    """`paid_share` is the part of the planned fits' shares that the sites have been charged before."""
     new = [status for status in statuses if status.state == "planned"]
-    share = round(sum(status.share for status in new), 4)
+    full_share = sum(status.share for status in new)
+    share = max(round(full_share - paid_share, 4), 0.0)
     sentences = [
         f"{status.title}: the interval should be about {status.predicted_width_ratio:.2g} times as wide as "
         "without privacy noise, or wider if covariates have strong effects."
         if status.state == "planned"
         else f"{status.title}: fit {status.fit_id} has already been paid for."
+        + " It has no result, and another --share starts a new fit." * (status.state == "failed")
         for status in statuses
     ]
     if new and refreshed_sites:
@@ -129,11 +148,12 @@ def summarize_fits(
             f"The fit leaves out {join_some_names(refreshed_sites)}, whose new exports wait for the other "
             "sites. It ends when one of those refreshes. To include all, fit on a search after that."
         )
-    rho, floor_share = sum(item.rho for item in new), sum(item.floor_share for item in new)
+    factor = share / full_share if new else 0.0
+    rho, floor_share = factor * sum(item.rho for item in new), factor * sum(i.floor_share for i in new)
     price = (
         f"The price is {100 * share:.3g}% of each site's yearly allowance for fits (rho {rho:.3g}, floor "
         f"share {floor_share:.3g}), of which {remaining_share:.0%} remains."
     )
     return FitEstimate(
-        tuple(statuses), share, remaining_share, (price if new else "This is free.", *sentences)
+        tuple(statuses), share, remaining_share, (price if share else "This is free.", *sentences)
     )

@@ -1,5 +1,6 @@
 """What is stored about a fit: its plan, the starting point of each round, and its result."""
 
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 
 import msgspec
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from fedcausal.effects.baseline_hazard import Baseline, apply_baseline
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion, Measure
+from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price
@@ -18,6 +20,8 @@ from fedcausal.protocol.roster import Roster
 FIT_CODE_VERSION = 4
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
+# Each round is one query to each cohort.
+MAX_ROUND_COUNT = 7
 
 
 class FitBudget(msgspec.Struct, frozen=True):
@@ -25,6 +29,9 @@ class FitBudget(msgspec.Struct, frozen=True):
 
     allowance: Price
     remaining: Price
+    remaining_query_count: int = MAX_FIT_QUERY_COUNT
+    # By fit id: the share of the allowance that the site's ledger has charged. Those queries are free.
+    paid_shares: dict[str, float] = {}
 
     @property
     def remaining_share(self) -> float:
@@ -209,9 +216,22 @@ class Fit(msgspec.Struct, frozen=True):
     # None while the last of `rounds` has not ended.
     result: FitResult | None = None
 
+    @property
+    def has_failed(self) -> bool:
+        return self.result is not None and not self.result.effects
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether it failed for another reason than its answers, so that it can continue."""
+        return self.has_failed and not self.rounds[-1].answered_indices
+
     def iterate_answered_keys(self) -> Iterator[AnswerKey]:
         for fit_round in self.rounds:
             yield from fit_round.list_answered_keys(self.plan)
+
+
+def compute_max_absent_count(site_count: int) -> int:
+    return math.floor(MAX_ABSENT_SITE_SHARE * site_count + 1e-9)
 
 
 def compute_fit_id(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import Requester
 from fedcausal.coordinator.duties import DUTY_INTERVAL, log_failure
+from fedcausal.coordinator.retries import RetryLimitError, RetryPolicy
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
@@ -16,7 +17,7 @@ from fedcausal.coordinator.state.records import FitRecord
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import FitState
-from fedcausal.effects.fit_records import MAX_ABSENT_SITE_SHARE, Fit, FitResult, decode_fit, encode_fit
+from fedcausal.effects.fit_records import Fit, FitResult, compute_max_absent_count, decode_fit, encode_fit
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
@@ -32,13 +33,39 @@ _FINAL_REASONS = frozenset(
     [
         "revoked",
         "withdrawn",
-        "not_approved",
         "snapshot_changed",
         "over_budget",
         "invalid_query",
+        "invalid_answer",
         "too_few_records",
     ]
 )
+# A cause can quote the sites' messages, and must not make a command too large.
+_MAX_CAUSE_LENGTH = 1000
+
+
+class _AbsentSitesError(Exception):
+    """The round lacks too many sites, and those may return."""
+
+
+class _SiteError(Exception):
+    """The round lacks too many sites, because they report errors of their own."""
+
+
+def _check_quorum(failures: Sequence[ExcludedSite], site_count: int) -> None:
+    """Raise unless the round can go without `failures`. InputError means that no retry can change that."""
+    max_count, failures = compute_max_absent_count(site_count), sorted(failures, key=lambda item: item.name)
+    final = [item for item in failures if item.reason in _FINAL_REASONS]
+    failing = [item for item in failures if item in final or item.reason == "site_error"]
+    for items, error_type in ((final, InputError), (failing, _SiteError)):
+        if len(items) > max_count:
+            names = join_some_names([item.name for item in items])
+            cause = items[0].detail or items[0].reason
+            raise error_type(f"over a fifth of the sites cannot answer: {names} ({items[0].name}: {cause})")
+    if len(failures) > max_count:
+        raise _AbsentSitesError(
+            f"waiting for {join_some_names([i.name for i in failures if i not in final])}"
+        )
 
 
 class FitSupervisor:
@@ -65,27 +92,51 @@ class FitSupervisor:
                 run.cancel()
 
     async def _run_fit(self, fit_id: str) -> None:
+        retries = RetryPolicy()
         while (record := self._store.state.fits.get(fit_id)) and record.is_active:
             with log_failure("run_fit", fit_id=fit_id):
-                await self._run_round(record)
+                await self._run_round(record, retries)
                 continue
             await asyncio.sleep(DUTY_INTERVAL)
 
-    async def _run_round(self, record: FitRecord) -> None:
+    async def _run_round(self, record: FitRecord, retries: RetryPolicy) -> None:
+        """Commit the next round, the result, the cause of a failure, or what the fit waits for."""
         fit = decode_fit(await self._store.log.read_segment(record.digest))
+
+        async def report_pause(detail: str) -> None:
+            if detail != record.status.detail:
+                await self._commit_fit(record, fit, detail)
+
+        try:
+            try:
+                await self._commit_fit(record, await self._advance_fit(record, fit))
+            except _AbsentSitesError as error:
+                await report_pause(str(error))
+                await asyncio.sleep(DUTY_INTERVAL)
+            except (messages.WorkerCrashedError, _SiteError) as error:
+                await retries.wait_for_retry(f"round {len(fit.rounds)}", error, record.digest, report_pause)
+        except (InputError, RetryLimitError) as error:
+            logger.warning("fit failed", extra={"fit_id": fit.plan.fit_id, "error": str(error)})
+            refusal = (
+                f"{str(error)[:_MAX_CAUSE_LENGTH]}; the same request continues the fit from its paid answers"
+            )
+            await self._commit_fit(record, replace(fit, result=FitResult(refusal=refusal)))
+
+    async def _advance_fit(self, record: FitRecord, fit: Fit) -> Fit:
         keys = fit.rounds[-1].list_keys(fit.plan)
         requester = Requester("fit", fit.plan.fit_id, record.status.submitted_by)
         site_timeout = record.site_timeout or self._services.default_site_timeout
         failures = await self._collect_answers(fit, keys, site_timeout, requester)
-        absent_sites = sorted(item.name for item in failures if item.reason not in _FINAL_REASONS)
-        if len(absent_sites) > MAX_ABSENT_SITE_SHARE * len(fit.plan.site_names):
-            detail = f"waiting for {join_some_names(absent_sites)}"
-            if detail != record.status.detail:
-                await self._commit_fit(record, fit, "waiting", detail)
-            await asyncio.sleep(DUTY_INTERVAL)
-            return
-        fit = await self._advance_fit(record, fit, keys, {item.name for item in failures})
-        await self._commit_fit(record, fit, "finished" if fit.result else "running")
+        while True:
+            _check_quorum(failures, len(fit.plan.site_names))
+            failed_sites = {item.name for item in failures}
+            indices = tuple(index for index, key in enumerate(keys) if key.site not in failed_sites)
+            task = messages.AdvanceFit(record.roster_digest, record.digest, indices)
+            try:
+                return decode_fit(await self._services.run_fit_task(task))
+            except messages.InvalidAnswerError as error:
+                logger.warning("a fit's answer is invalid", extra={"site": error.site, "error": str(error)})
+                failures.append(ExcludedSite(error.site, "invalid_answer", str(error)))
 
     async def _collect_answers(
         self, fit: Fit, keys: Sequence[AnswerKey], timeout: float | None, requester: Requester
@@ -113,24 +164,13 @@ class FitSupervisor:
             for collector in collectors.values():
                 collector.release_demands()
 
-    async def _advance_fit(
-        self, record: FitRecord, fit: Fit, keys: Sequence[AnswerKey], failed_sites: set[str]
-    ) -> Fit:
-        while True:
-            indices = tuple(index for index, key in enumerate(keys) if key.site not in failed_sites)
-            task = messages.AdvanceFit(record.roster_digest, record.digest, indices)
-            try:
-                return decode_fit(await self._services.run_fit_task(task))
-            except messages.InvalidAnswerError as error:
-                logger.warning("a fit's answer is invalid", extra={"site": error.site, "error": str(error)})
-                failed_sites.add(error.site)
-            except InputError as error:
-                return replace(fit, result=FitResult(refusal=str(error)))
-
-    async def _commit_fit(self, record: FitRecord, fit: Fit, state: FitState, detail: str = "") -> None:
+    async def _commit_fit(self, record: FitRecord, fit: Fit, pause_detail: str = "") -> None:
         content = encode_fit(fit)
-        digest, detail = compute_digest(content), fit.result.refusal if fit.result else detail
+        digest, detail = compute_digest(content), fit.result.refusal if fit.result else pause_detail
+        state: FitState = "waiting" if pause_detail else "running"
+        if fit.result:
+            state = "failed" if fit.has_failed else "finished"
         status = replace(record.status, state=state, round_count=len(fit.rounds), detail=detail)
-        ended_rounds = fit.rounds if fit.result else fit.rounds[:-1]
+        ended_rounds = [item for item in fit.rounds if item.answered_indices is not None]
         spent_share = fit.plan.share * sum(item.share for item in ended_rounds)
         await self._writer.commit(UpdateFit(record.digest, digest, status, spent_share), content, digest)

@@ -40,15 +40,17 @@ async def submit_fit(context: Context, request: FitRequest) -> FitEstimate:
                 f"the fit now needs a share of {estimate.share:g} of the yearly allowance, which exceeds "
                 f"max_share={request.max_share:g}"
             )
-        if new_fits := [fit for fit in fits if fit.plan.fit_id not in context.state.fits]:
+        if new_fits := [
+            fit for fit, item in zip(fits, estimate.fits, strict=True) if item.state == "planned"
+        ]:
             contents = list(map(encode_fit, new_fits))
             records = (_build_record(context, graph, *item) for item in zip(new_fits, contents, strict=True))
-            context.check_authorization()
-            await context.node.get_leader().writer.commit_segments(
-                SubmitFits(tuple(records)), contents, context.audit.build_entry()
-            )
+            if write := context.write_request:
+                # Two requests for fits on one graph do not overwrite each other.
+                context.write_request = replace(write, path=f"{write.path}/{write.digest}")
+            await context.commit(SubmitFits(tuple(records)), *contents)
             logger.info("fit submitted", extra={"caller": context.caller, "share": estimate.share})
-    return replace(estimate, fits=tuple(context.state.fits[fit.plan.fit_id].status for fit in fits))
+    return replace(estimate, fits=tuple(_get_record(context, fit.plan.fit_id).status for fit in fits))
 
 
 @router.serve(endpoints.LIST_FITS, Consistency.QUORUM)
@@ -58,31 +60,40 @@ async def list_fits(context: Context) -> list[FitStatus]:
 
 @router.serve(endpoints.GET_FIT, Consistency.QUORUM)
 async def get_fit(context: Context, request: api.StatusRequest) -> FitStatus:
-    def get_record() -> FitRecord:
-        if (fit_id := context.path["fit_id"]) not in context.state.fits:
-            raise NotFoundError(f"fit {fit_id!r} does not exist")
-        return context.state.fits[fit_id]
+    fit_id = context.path["fit_id"]
+    await context.node.store.changes.wait_until(
+        lambda: not _get_record(context, fit_id).is_active, request.wait
+    )
+    return _get_record(context, fit_id).status
 
-    await context.node.store.changes.wait_until(lambda: not get_record().is_active, request.wait)
-    return get_record().status
+
+def _get_record(context: Context, fit_id: str) -> FitRecord:
+    if fit_id not in context.state.fits:
+        raise NotFoundError(f"fit {fit_id!r} does not exist")
+    return context.state.fits[fit_id]
 
 
 async def _plan_fits(
     context: Context, graph: messages.GraphReference, request: FitRequest
 ) -> tuple[list[Fit], FitEstimate]:
-    store = context.node.store
+    records = dict(context.state.fits)
     digests = context.state.list_fit_digests(graph.roster_version, includes_active=True)
-    roster = await store.read_roster(graph.roster_version)
-    budgets = await read_fit_budgets(store, roster)
+    roster = await context.node.store.read_roster(graph.roster_version)
+    budgets = await read_fit_budgets(context.node.services, roster)
     refreshed_sites = await find_refreshed_sites(context.node.services, roster, budgets)
     task = messages.PlanFits(replace(graph, fit_digests=digests), request, budgets, refreshed_sites)
     fits = msgspec.json.decode(await context.node.services.run_fit_task(task), type=list[Fit])
-    records = (context.state.fits.get(fit.plan.fit_id) for fit in fits)
-    statuses = [
-        record.status if record else describe_fit(fit) for fit, record in zip(fits, records, strict=True)
-    ]
+    statuses, paid_share = [], 0.0
+    for fit in fits:
+        record = records.get(fit_id := fit.plan.fit_id)
+        if record and (record.status.state != "failed" or fit.result):
+            statuses.append(record.status)
+            continue
+        statuses.append(describe_fit(fit))
+        own_budgets = (budgets[name] for name in fit.plan.site_names if name in budgets)
+        paid_share += min((budget.paid_shares.get(fit_id, 0.0) for budget in own_budgets), default=0.0)
     remaining_share = statistics.median([budget.remaining_share for budget in budgets.values()] or [0.0])
-    return fits, summarize_fits(statuses, round(remaining_share, 4), refreshed_sites)
+    return fits, summarize_fits(statuses, round(remaining_share, 4), refreshed_sites, paid_share)
 
 
 def _build_record(context: Context, graph: messages.GraphReference, fit: Fit, content: bytes) -> FitRecord:

@@ -111,11 +111,11 @@ class Context:
         await self.node.store.log.read_barrier(QUORUM_TIMEOUT)
         self.has_quorum = True
 
-    async def commit(self, command: Command, segment: bytes | None = None) -> None:
+    async def commit(self, command: Command, *segments: bytes) -> None:
         """Apply the request's one command, unless a conflicting write may be newer than the request."""
         self.check_authorization()
-        await self.node.get_leader().writer.commit(
-            command, segment, request=self.write_request, audit_entry=self.audit.build_entry()
+        await self.node.get_leader().writer.commit_segments(
+            command, segments, request=self.write_request, audit_entry=self.audit.build_entry()
         )
 
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from fedcausal.api.endpoints import SearchStatus
 from fedcausal.api.site_messages import MAX_REFUSAL_DETAIL_LENGTH
 from fedcausal.coordinator.consent import check_thresholds
+from fedcausal.coordinator.retries import RetryPolicy
 from fedcausal.coordinator.searches.attempt import SearchAttempt
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.searches.enrolment import Assessment, describe_changing_site
@@ -28,20 +29,13 @@ from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.commands.searches import CommitRoster, FailSearch, PauseSearch, PublishGraph
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.storage.segment_packs import encode_pack
-from fedcausal.coordinator.workers.messages import InvalidAnswerError, WorkerCrashedError, WorkerStarvedError
+from fedcausal.coordinator.workers.messages import InvalidAnswerError, WorkerCrashedError
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, UnavailableError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, ExcludedSite, Roster, WaitingRecords
 
 logger = logging.getLogger(__name__)
 
-# Consecutive worker crashes without a new test or plan round, before the search fails.
-_MAX_CRASH_COUNT = 10
-_CRASH_BACKOFF = 0.1
-_MAX_CRASH_BACKOFF = 3.0
-# A lack of memory or processor time never fails a search. After this many crashes it pauses between attempts.
-_MAX_STARVATION_COUNT = 3
-_STARVATION_PAUSE = 20.0
 _RETRY_INTERVAL = 0.5
 # A site that retracts records, or sends an invalid answer, restarts the search at most this many times.
 _MAX_RESTART_COUNT = 3
@@ -65,8 +59,7 @@ class SearchRun:
         self._collector = AnswerCollector(self._store, site_service, site_timeout, requester)
         self._tracker = ProgressTracker(writer, search_id)
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
-        self._crash_counts: Counter[type[WorkerCrashedError]] = Counter()
-        self._position_at_crash = "", 0
+        self._retries = RetryPolicy()
         self._restart_counts: Counter[str] = Counter()
         # The committed roster has a site that can no longer take part.
         self._needs_new_roster = False
@@ -186,19 +179,7 @@ class SearchRun:
         state = self._store.state
         plans = state.get_plan_holder(self._status.settings.population_name).plans
         position = plans.digest, sum(len(roster.test_segments) for roster in state.rosters.values())
-        if position != self._position_at_crash:
-            self._crash_counts.clear()
-        self._position_at_crash = position
-        self._crash_counts[type(error)] += 1
-        crash_count = self._crash_counts[type(error)]
-        summary = f"the search worker failed {crash_count} times in a row: {error}"
-        if isinstance(error, WorkerStarvedError) and crash_count >= _MAX_STARVATION_COUNT:
-            await self.pause_search(summary)
-            await asyncio.sleep(_STARVATION_PAUSE)
-        elif crash_count >= _MAX_CRASH_COUNT:
-            raise FedcausalError(summary)
-        else:
-            await asyncio.sleep(min(_CRASH_BACKOFF * 2**crash_count, _MAX_CRASH_BACKOFF))
+        await self._retries.wait_for_retry("the search worker", error, position, self.pause_search)
 
     def _log_event(self, message: str, **fields: object) -> None:
         logger.info(message, extra={"search_id": self._search_id, **fields})

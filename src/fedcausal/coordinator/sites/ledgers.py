@@ -4,6 +4,7 @@ import asyncio
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -23,6 +24,8 @@ from fedcausal.coordinator.state.commands.sites import AppendLedgerEntry, MergeL
 from fedcausal.coordinator.state.site_records import LedgerSegment
 from fedcausal.coordinator.state.store import Store, Writer
 from fedcausal.coordinator.storage.cache import AsyncCache
+from fedcausal.privacy.ledger import convert_entry
+from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.encoding import check_format_version, compute_digest
 from fedcausal.protocol.epochs import QUERY_ROUNDS
 from fedcausal.protocol.errors import AuthorizationError
@@ -35,6 +38,12 @@ _MERGED_SEGMENT_BYTES = 4 << 20
 
 # A cohort id, and a query id or a round.
 ChargeKey = tuple[str, str]
+
+
+class RequestedCharge(NamedTuple):
+    charge: Charge
+    # Of the search or fit. Empty if the entry names none.
+    request_id: str
 
 
 class _StoredEntries(msgspec.Struct, array_like=True):
@@ -50,6 +59,9 @@ class Ledgers:
         )
         self._round_charges: AsyncCache[str, dict[ChargeKey, str]] = AsyncCache(
             500_000, get_size=lambda ids: 1 + len(ids)
+        )
+        self._charges: AsyncCache[str, list[RequestedCharge]] = AsyncCache(
+            500_000, get_size=lambda charges: 1 + len(charges)
         )
 
     async def append_entry(self, writer: Writer, site_name: str, request: EndorsedLedgerEntry) -> None:
@@ -103,6 +115,13 @@ class Ledgers:
             query_ids |= await self._get_round_charges(segment.digest)
         return query_ids
 
+    async def list_charges(self, site_name: str) -> list[RequestedCharge]:
+        """Return the charges of all studies, oldest first."""
+        charges: list[RequestedCharge] = []
+        for segment in list(self._store.state.sites[site_name].ledger_segments):
+            charges += await self._get_charges(segment.digest)
+        return charges
+
     async def merge_segments(self, writer: Writer, site_name: str) -> None:
         """Keep the number of segments, and so the state, proportional to bytes instead of entries."""
         segments = self._store.state.sites[site_name].ledger_segments
@@ -130,6 +149,12 @@ class Ledgers:
         stored = msgspec.msgpack.decode(await self._store.log.read_segment(digest), type=_StoredEntries)
         check_format_version("ledger segment", stored.format_version, LEDGER_SEGMENT_FORMAT_VERSION)
         return stored.entries
+
+    async def _get_charges(self, digest: str) -> list[RequestedCharge]:
+        async def load() -> list[RequestedCharge]:
+            return await asyncio.to_thread(_convert_entries, await self._read_entries(digest))
+
+        return await self._charges.get_value(digest, load)
 
     async def _get_round_charges(self, digest: str) -> dict[ChargeKey, str]:
         async def load() -> dict[ChargeKey, str]:
@@ -171,6 +196,15 @@ def _prepare_entry(
         cohort_charges=dict(cohort_charges),
     )
     return command, content, _index_commitments([signed_entry])
+
+
+def _convert_entries(signed_entries: Iterable[SignedLedgerEntry]) -> list[RequestedCharge]:
+    entries = (decode_message(item.content, LedgerEntry) for item in signed_entries)
+    return [
+        RequestedCharge(charge, entry.requester.request_id if entry.requester else "")
+        for entry in entries
+        for charge in convert_entry(entry)
+    ]
 
 
 def _index_round_charges(entries: Iterable[SignedLedgerEntry]) -> dict[ChargeKey, str]:

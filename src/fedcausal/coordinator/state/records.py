@@ -188,7 +188,7 @@ class FitRecord(msgspec.Struct, frozen=True):
 
     @property
     def is_active(self) -> bool:
-        return self.status.state != "finished"
+        return self.status.is_active
 
 
 class ScheduleState(msgspec.Struct):

@@ -180,13 +180,17 @@ class Writer:
             raise error
 
     async def commit_segments(
-        self, command: Command, segments: Sequence[bytes], audit_entry: AuditEntry | None = None
+        self,
+        command: Command,
+        segments: Sequence[bytes],
+        request: WriteRequest | None = None,
+        audit_entry: AuditEntry | None = None,
     ) -> None:
         """Like `commit`, for a command that names several new segments."""
         for segment in segments:
-            if len(segment) > MAX_UNSTAGED_BYTES:
+            if len(segment) > MAX_UNSTAGED_BYTES and request is None:
                 await self.store.log.stage_segment(segment, term=self.term)
-        if error := await self._append_command(command, segments, None, None, audit_entry):
+        if error := await self._append_command(command, segments, None, request, audit_entry):
             raise error
 
     def _append_command(

@@ -10,7 +10,7 @@ from fedcausal.effects.fit_messages import FitStatus
 
 
 class SubmitFits(Command, frozen=True):
-    """A fit's id is a hash of its plan, so a repeat changes nothing."""
+    """A fit's id is a hash of its plan, so a repeat changes nothing, unless it resumes a failed fit."""
 
     records: tuple[FitRecord, ...]
 
@@ -19,7 +19,8 @@ class SubmitFits(Command, frozen=True):
     def apply(self, state: State) -> None:
         for record in self.records:
             status = replace(record.status, submitted_at=state.clock)
-            state.fits.setdefault(status.fit_id, replace(record, status=status))
+            if status.fit_id not in state.fits or state.fits[status.fit_id].status.state == "failed":
+                state.fits[status.fit_id] = replace(record, status=status)
 
 
 class UpdateFit(Command, frozen=True):

@@ -370,6 +370,19 @@ class SubmitScheduledSearch(Command, frozen=True):
 def check_deletable(state: State, search: SearchRecord) -> None:
     if search.is_active or search is next(state.iterate_official_searches(), None):
         raise InputError(f"search {search.status.search_id!r} is unfinished or has the latest official graph")
+    version = search.status.roster_version
+    others = (item for item in state.searches.values() if item is not search and item.publication)
+    if (
+        state.format_version >= 11
+        and version in state.rosters
+        and all(item.status.roster_version != version for item in others)
+    ):
+        for fit in state.fits.values():
+            if fit.is_active and fit.roster_digest == state.rosters[version].digest:
+                raise InputError(
+                    f"search {search.status.search_id!r} has the only graph of the unfinished fit "
+                    f"{fit.status.fit_id}; archive it once that fit has ended"
+                )
 
 
 def _get_active_search(state: State, search_id: str) -> SearchRecord:

@@ -104,10 +104,11 @@ export class EffectForm {
   async runFit(body, show) {
     const { fits } = await sendJson("POST", getGraphPath(this.searchId, "fits"), body);
     for (let status of fits) {
-      while (status.state !== "finished") {
+      while (status.state === "running" || status.state === "waiting") {
         show(createParagraph(`Fitting, round ${status.round_count}. ${status.detail}`, "muted"));
         status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS });
       }
+      if (status.detail) return createParagraph(`Fit ${status.fit_id} has no result: ${status.detail}`);
     }
     return this.loadEffects({ ...body.effects[0], prefers_fit: true });
   }

@@ -1,0 +1,98 @@
+"""The coordinator's account of a site's allowance, and what the planning of fits takes from it."""
+
+from functools import cache
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generate_study
+from fedcausal.coordinator.fits.budgets import compute_fit_budget
+from fedcausal.coordinator.sites.ledgers import RequestedCharge
+from fedcausal.coordinator.state.records import FitRecord
+from fedcausal.effects.fit import run_fit, start_fit
+from fedcausal.effects.fit_messages import describe_fit
+from fedcausal.effects.fit_records import FitBudget, FitResult
+from fedcausal.effects.planning import plan_fits, prepare_fits
+from fedcausal.effects.results import EffectRefusedError
+from fedcausal.site.publication.authorization import Request
+from tests.support.simulated_sites import get_refusal_reason, release_offer, start_site
+
+
+@cache
+def get_consortium():
+    return generate_study(Case(1, outcome_share=0.1, site_count=5, row_count=100_000))[0]
+
+
+def build_budgets(budget=FitBudget(ALLOWANCE, ALLOWANCE)):  # noqa: B008 (frozen)
+    return {site.name: budget for site in get_consortium().roster.sites}
+
+
+def plan_fit(share, budgets):
+    return plan_fits(get_consortium(), [QUESTION], budgets, share)[0]
+
+
+def read_budget(site, offer, active_fits=()):
+    """A query's id is that of its fit, and then its round."""
+    ledger = [RequestedCharge(charge, charge.query_id.split()[0]) for charge in site.charges]
+    return compute_fit_budget("north", {offer.cohorts[0].cohort_id}, offer, ledger, active_fits)
+
+
+def test_remaining_share_is_what_the_site_accepts_although_its_offer_lags():
+    release_offer(site := start_site())
+    offer = site.send_offer()
+    cohort_id, status = offer.cohorts[0].cohort_id, describe_fit(start_fit(plan_fit(0.3, build_budgets())))
+    for query_id, share in (("ended 1", 0.2), (f"{status.fit_id} 1", 0.1)):
+        site.answer_request(Request(cohort_id, "fit", query_id, offer.fit_allowance.scale_by(share)))
+    budget = read_budget(site, offer)
+    assert (budget.remaining_share, budget.remaining_query_count) == (pytest.approx(0.7), 998)
+    assert budget.paid_shares == pytest.approx({"ended": 0.2, status.fit_id: 0.1})
+
+    reserved = read_budget(site, offer, [FitRecord(status, "", "", {"north": [cohort_id]}, None)])
+    assert (reserved.remaining_share, reserved.remaining_query_count) == (pytest.approx(0.5), 992)
+    assert get_refusal_reason(site, cohort_id, "fit", "large 1", 0.701) == "over_budget"
+    assert get_refusal_reason(site, cohort_id, "fit", "exact 1", budget.remaining_share) is None
+
+
+def test_lowered_lifetime_budget_limits_the_remaining_share():
+    release_offer(site := start_site())
+    offer = site.send_offer()
+    lifetime_rho = sum(charge.price.rho for charge in site.charges) + offer.fit_allowance.rho / 4
+    assert read_budget(site, replace(offer, lifetime_rho=lifetime_rho)).remaining_share == pytest.approx(0.25)
+
+
+def test_fit_that_may_exceed_the_limit_on_queries_is_refused():
+    plan_fit(0.3, build_budgets(FitBudget(ALLOWANCE, ALLOWANCE, 7)))
+    with pytest.raises(EffectRefusedError, match="at most 6 of a cohort's limit of 1000 remain"):
+        plan_fit(0.3, build_budgets(FitBudget(ALLOWANCE, ALLOWANCE, 6)))
+
+
+@pytest.mark.parametrize("absent_sites", [(), ("site_04",)])
+def test_fit_that_only_the_ledgers_know_is_repeated_with_the_sites_that_paid(absent_sites):
+    lost = plan_fit(0.6, build_budgets())
+    budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.4), 0, {lost.fit_id: 0.6}))
+    plan = plan_fit(0.6, budgets | dict.fromkeys(absent_sites, FitBudget(ALLOWANCE, ALLOWANCE)))
+    expected = [key for key in start_fit(lost).rounds[0].list_keys(lost) if key.site not in absent_sites]
+    assert plan.fit_id == lost.fit_id and start_fit(plan).rounds[0].list_keys(plan) == expected
+    with pytest.raises(EffectRefusedError, match="needs 50% of the yearly allowance"):
+        plan_fit(0.5, budgets)
+
+
+def test_fit_without_a_site_that_has_left_applies_to_the_next_graph():
+    budgets, roster = build_budgets(), get_consortium().roster
+    del budgets[roster.sites[0].name]
+    assert plan_fit(0.3, budgets).applies_to(replace(roster, sites=roster.sites[1:]))
+
+
+def test_fit_without_a_result_is_free_to_ask_again_and_any_other_share_replaces_it():
+    consortium, budgets = get_consortium(), build_budgets()
+    failed = replace(run_fit(plan_fit(0.6, budgets), consortium.source), result=FitResult(refusal="diverged"))
+    for share in (None, 0.6):
+        assert prepare_fits(consortium, [QUESTION], budgets, [failed], share) == [failed]
+    assert prepare_fits(consortium, [QUESTION], budgets, [failed], 0.3) == [start_fit(plan_fit(0.3, budgets))]
+
+
+def test_repeated_request_for_a_larger_unfinished_fit_needs_no_further_allowance():
+    consortium, budgets = get_consortium(), build_budgets()
+    stored = [run_fit(plan_fit(0.2, budgets), consortium.source), start_fit(plan_fit(0.7, budgets))]
+    budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.1)))
+    assert prepare_fits(consortium, [QUESTION], budgets, stored, 0.7) == stored[1:]
