@@ -18,7 +18,3 @@ A level with under about 400 records at a site is suppressed, and its records ge
 | A symmetric allowance for unmasked missing values | With 450 exposed patients it exceeds the estimate, so a strong effect would lose its sign. Rejected: average values only shrink an effect, so **only the outer bound moves** |
 
 The first guess about the missing values was incomplete. Most sites of such a study do have a mask, and the slope is still too small, because the change of the exposure's variance is within each cohort's noise. Pooling that change corrects the estimate itself.
-
-## Measurements
-
-MEASUREMENTS

@@ -22,6 +22,7 @@ class FitLimits(NamedTuple):
         fits = [
             (item, item.reservation.epoch) for item in charges if item.purpose == "fit" and item.reservation
         ]
+        # Years are calendar years, so a new price table starts no new allowance.
         year = epoch // EPOCHS_PER_YEAR
         return [
             (

@@ -87,10 +87,6 @@ class PriceTable(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def get_period(self, epoch: int) -> int:
         return (epoch - self.first_epoch) // self.refresh_interval
 
-    def get_year(self, epoch: int) -> int:
-        """Years are calendar years, so a new table starts no new allowance for fits."""
-        return epoch // EPOCHS_PER_YEAR
-
     def get_first_epoch(self, period: int) -> int:
         return self.first_epoch + period * self.refresh_interval
 

@@ -225,9 +225,10 @@ class TaskRunner:
 
     def _advance_fit(self, task: messages.AdvanceFit) -> Fit:
         fit = decode_fit(self._channel.read_segment(task.fit_digest))
-        source = ReplicaAnswerSource(
-            self._channel, self._read_roster(messages.RosterView(task.roster_digest, ()))
-        )
+        roster = self._read_roster(messages.RosterView(task.roster_digest, ()))
+        # A round reads only the fit's own answers, so it can follow an upgrade that changes the tests.
+        roster = msgspec.structs.replace(roster, test_code_version=TEST_CODE_VERSION)
+        source = ReplicaAnswerSource(self._channel, roster)
         return advance_fit(fit, read_answers(fit.plan, fit.rounds[-1], task.answered_indices, source))
 
     def _read_fits(self, digests: Sequence[str]) -> list[Fit]:

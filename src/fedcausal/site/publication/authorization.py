@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import OfferStatus, RefusalReason
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
+from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT, FitLimits
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import (
-    FLOOR_SHARE_PER_RHO,
     Charge,
     Reservation,
     compose_charges,
@@ -19,12 +19,9 @@ from fedcausal.privacy.reservations import (
 )
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.privacy.study_charges import choose_population_index, find_exceeded_limit
-from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, QUERY_ROUNDS, Price, Purpose
+from fedcausal.protocol.epochs import QUERY_ROUNDS, Price, Purpose
 from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
-
-# A fit can be almost free, so only this bounds the ledger entries and passes that a coordinator can cause.
-MAX_FIT_QUERY_COUNT = 1000
 
 
 class RefusalError(Exception):
@@ -66,6 +63,13 @@ class Authority:
         table = (self.site_config or self.config).table
         assert table, "an export enters service only under a price table"
         return table
+
+    @property
+    def fit_limits(self) -> FitLimits:
+        table, approval = self.site_table, self.config.approval
+        return FitLimits(
+            table.fit_allowance, table.limits["fits"], approval.options.lifetime_rho if approval else 0.0
+        )
 
     def get_cohort(self, cohort_id: str) -> tuple[Export, SealedCohort]:
         """Raise RefusalError unless the cohort is offered."""
@@ -187,7 +191,9 @@ def authorize_request(authority: Authority, charges: Sequence[Charge], request: 
         price = get_round_price(reservation.price, purpose, export.min_record_count)
     charge = Charge(reservation.snapshot_index, cohort_id, request.query_id, purpose, price, reservation)
     if purpose == "fit":
-        for description, total, limit in _list_fit_totals(authority, [*charges, charge], reservation):
+        for description, total, limit in authority.fit_limits.list_totals(
+            [*charges, charge], reservation.epoch
+        ):
             _check_limit(f"the rho of {description}", total.rho, limit.rho)
             _check_limit(f"the floor share of {description}", total.floor_share, limit.floor_share)
     _check_ledger_limits(authority, charges, [charge])
@@ -250,15 +256,8 @@ def find_population_refusal(authority: Authority, charges: Sequence[Charge], exp
 
 def compute_remaining_fit_price(authority: Authority, charges: Sequence[Charge]) -> Price:
     """Return the most that further fits may cost, if each cohort in service answers them."""
-    # There are two if the full export was released before, and the costs of two add up.
     reservations = {cohort.reservation for cohort in authority.exports[0].list_valid_cohorts()}
-    totals = [
-        item for reservation in reservations for item in _list_fit_totals(authority, charges, reservation)
-    ]
-    return Price(
-        max(min(limit.rho - total.rho for _, total, limit in totals), 0.0),
-        max(min(limit.floor_share - total.floor_share for _, total, limit in totals), 0.0),
-    ).scale_by(1 / len(reservations))
+    return authority.fit_limits.compute_remaining_price(charges, reservations)
 
 
 def _get_fit_price(request: Request, answered_count: int) -> Price:
@@ -272,39 +271,12 @@ def _get_fit_price(request: Request, answered_count: int) -> Price:
     return price
 
 
-def _list_fit_totals(
-    authority: Authority, charges: Sequence[Charge], reservation: Reservation
-) -> list[tuple[str, Price, Price]]:
-    """Return the description, the total and the limit of each group of fits that `reservation` is in."""
-    table = authority.site_table
-    fits = [(item, item.reservation.epoch) for item in charges if item.purpose == "fit" and item.reservation]
-    year, account_rho = table.get_year(reservation.epoch), table.limits["fits"]
-    return [
-        (
-            "the fits on this year's exports",
-            compose_charges(item for item, epoch in fits if table.get_year(epoch) == year),
-            table.fit_allowance,
-        ),
-        (
-            "the fits on this epoch's exports",
-            compose_charges(item for item, epoch in fits if epoch == reservation.epoch),
-            Price(account_rho, EPOCH_FIT_FLOOR_SHARE),
-        ),
-        (
-            "all fits",
-            compose_charges(item for item, _ in fits),
-            Price(account_rho, FLOOR_SHARE_PER_RHO * account_rho),
-        ),
-    ]
-
-
 def _check_ledger_limits(authority: Authority, charges: Sequence[Charge], unpaid: Sequence[Charge]) -> None:
     """Check the guarantees against the ledger, which also has the charges of any other copy of the site.
 
     Reservations keep a single copy within them, unless the steward has lowered the budget since.
     """
-    combined, approval = [*charges, *unpaid], authority.config.approval
-    lifetime_rho = approval.options.lifetime_rho if approval else 0.0
+    combined, lifetime_rho = [*charges, *unpaid], authority.fit_limits.lifetime_rho
     # Under a lowered budget, the patients of another cohort may have paid more already.
     if compose_charges(combined).rho / ROUNDING_FACTOR > lifetime_rho:
         for index, cohort_id in {(charge.snapshot_index, charge.cohort_id) for charge in unpaid}:
