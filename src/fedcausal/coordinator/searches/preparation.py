@@ -131,19 +131,18 @@ class Preparation:
     def _may_preempt_official_search(self, assessment: Assessment) -> bool:
         """Return whether an official search may still be waiting for a site that timed out in this one.
 
-        That search then derives the plan, so that its `site_timeout` decides the sources.
+        That search then derives the plan, so that its `site_timeout` decides the sources. A later official
+        search replaces its graph, and so does not wait for it.
         """
-        if self._population_name or not any(site.reason == "timeout" for site in assessment.excluded):
+        own = self._status.settings
+        if own.kind == "official" or self._population_name:
             return False
-        own, searches = self._status.settings, self._store.state.searches.values()
-        timeouts = [
-            item.status.settings.site_timeout
-            for item in searches
-            if item.replaces_official and item.status.state in ("queued", "running")
-        ]
-        if own.kind == "official":
-            return any((timeout or 0) > (own.site_timeout or 0) for timeout in timeouts)
-        return any(timeout != own.site_timeout for timeout in timeouts)
+        return any(site.reason == "timeout" for site in assessment.excluded) and any(
+            item.replaces_official
+            and item.status.state in ("queued", "running")
+            and item.status.settings.site_timeout != own.site_timeout
+            for item in self._store.state.searches.values()
+        )
 
     async def _lacks_official_quorum(self, assessment: Assessment) -> bool:
         settings = self._get_official_settings()
