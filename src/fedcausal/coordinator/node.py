@@ -24,6 +24,7 @@ from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quot
 from fedcausal.coordinator.sites.write_pacing import WritePacer
 from fedcausal.coordinator.state.commands.signatures import RecordBundleKey
 from fedcausal.coordinator.state.store import ChangeSignal, Store
+from fedcausal.coordinator.storage.bundle_files import BundleFiles
 from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.errors import UnavailableError
@@ -88,6 +89,7 @@ class Node:
         )
         # Holds evidence bundles while they are written.
         self.export_directory = directory / "exports"
+        self.bundle_files = BundleFiles(self.export_directory)
         # See `create_client_context`.
         peer_context.check_hostname = False
         # Forwards writes to the leader.
@@ -134,6 +136,7 @@ class Node:
         self._handle_leadership(Leadership(leader_id=None, term=None))
         for node in (self, *self._study_nodes.values()):
             node._first_graph_write.cancel()
+        self.bundle_files.close()
         self.services.stop()
         await self.peer_client.aclose()
         await self.store.log.stop()

@@ -26,13 +26,15 @@ from fedcausal.coordinator.searches.engine_preload import preload_engines
 from fedcausal.coordinator.searches.plan_standby import follow_derivations
 from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.coordinator.workers.remote.credential import POOL_DIRECTORY_NAME
-from fedcausal.protocol.errors import InputError
+from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.replication.certificates import REFRESH_SECONDS, CertificateFiles
 
 logger = logging.getLogger(__name__)
 
 # Longer than the idle timeout of clients, so that the server never closes a connection that is being reused.
 _KEEP_ALIVE_TIMEOUT = 30
+# Seconds for which a client may accept no byte of a response.
+_SEND_TIMEOUT = 60
 _MAX_HEADER_BYTES = 16 << 10
 _BACKLOG = 2048
 _WEB_URL_INTERVAL = 2.0
@@ -176,6 +178,7 @@ async def run_node(
                 repeat_duty(monitor_peer_apis, node),
                 repeat_duty(_refresh_certificates, node.certificates),
                 repeat_duty(node.rotate_bundle_key),
+                repeat_duty(node.bundle_files.reclaim_space),
                 repeat_duty(node.audit_trail.flush_periodically),
                 repeat_duty(copy_peer_trails, node),
                 repeat_duty(node.audit_trail.scrub_blocks),
@@ -208,8 +211,15 @@ async def run_node(
 
 
 def _should_log_record(record: logging.LogRecord) -> bool:
-    """uvicorn reports a request that a stop cancels as an exception of the application."""
-    return not (record.exc_info and isinstance(record.exc_info[1], asyncio.CancelledError))
+    """uvicorn reports a request that a stop cancels as an exception of the application.
+
+    An expected error reaches uvicorn only after the response has started. It then closes the connection, so
+    the client sees an incomplete response and sends the request again.
+    """
+    error = record.exc_info[1] if record.exc_info else None
+    if isinstance(error, FedcausalError):
+        logger.info("response aborted", extra={"error": str(error)})
+    return not isinstance(error, asyncio.CancelledError | FedcausalError)
 
 
 async def _keep_gateway(node: Node, directory: Path, bind_host: str | None) -> None:
@@ -250,4 +260,7 @@ def _open_listener(host: str, port: int) -> socket.socket:
         raise InputError(f"cannot listen on {host} port {port}: {error}{remedy}") from error
     # Accepted sockets inherit this. Without it, a response's body waits 40 ms for a delayed acknowledgement.
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    # Only the kernel sees each acknowledgement, and so can tell a slow client from one that has stopped.
+    if hasattr(socket, "TCP_USER_TIMEOUT"):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SEND_TIMEOUT * 1000)
     return listener

@@ -12,6 +12,7 @@ import msgspec
 from fedcausal.api import endpoints as api
 from fedcausal.api.graph_parts import EdgeList, SeparationPage
 from fedcausal.coordinator.storage.answer_segments import decode_answer_segment
+from fedcausal.coordinator.storage.free_space import open_export_file
 from fedcausal.coordinator.storage.segment_packs import unpack_document, unpack_segments
 from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
@@ -303,7 +304,7 @@ class TaskRunner:
             fits=fits,
             verifier=dict(task.graph.verifier),
         )
-        with open(task.output_path, "wb") as file:
+        with open_export_file(task.output_path) as file:
             return start_bundle(file, content)
 
     def _get_graph_inspector(self, graph: messages.GraphReference) -> Inspector:
