@@ -156,6 +156,28 @@ def test_saved_export_replaces_no_mapping_file(freeze_study, tmp_path):
     assert path.read_text() == text and not (tmp_path / "north.parquet").exists()
 
 
+def test_patients_who_share_censoring_times_are_no_copies(site, study_path, tmp_path):
+    generator, tables = np.random.default_rng(5), generate_tables(count := 5000)
+    ids, days = np.arange(count), np.full(count, 19_000)
+    tables |= omop_tables.build_periods(ids, days - 900, days + generator.integers(1, 1500, count))
+    tables |= omop_tables.build_records(
+        "condition", *generator.integers([[0], [5], [18_500]], [[count], [7], [20_500]], (3, count))
+    )
+    concepts = 'domain = "condition", descendants = false, concepts'
+    study_path.write_text(
+        'cohort.index = { domain = "drug" }\n'
+        + "".join(
+            f'variables.prior_{key} = {{ aggregate = "any", {concepts} = [{key}], window = [-365, -1] }}\n'
+            f'variables.outcome_{key} = {{ aggregate = "time_to_first", '
+            f"{concepts} = [{key}], window = [1, 1500] }}\n"
+            for key in (5, 6)
+        )
+    )
+    url = create_duckdb_file(tmp_path / "omop.duckdb", tables)
+    result = run_command("site", "snapshot", site.path, study_path, "--omop", url, "--dictionary", study_path)
+    assert result.exit_code == 0, result.stderr
+
+
 def test_printed_sql_runs_and_needs_no_site(create_database, study_path):
     url = create_database(generate_tables(50))
     result = run_command("site", "snapshot", "absent", study_path, "--omop", url, "--print-sql")

@@ -6,7 +6,7 @@ import time
 from functools import lru_cache
 from typing import TYPE_CHECKING
 
-from fedcausal.coordinator.consent import conceal_graph
+from fedcausal.coordinator.consent import conceal_graph, list_withheld_sites
 from fedcausal.coordinator.duties import log_failure
 from fedcausal.coordinator.state.commands.explanations import RecordExplanations
 from fedcausal.coordinator.state.records import StoredExplanations
@@ -109,22 +109,31 @@ class ExplanationWriter:
 
     async def explain_published_graphs(self) -> None:
         """Store them for graphs that nobody downloads too, because a later release cannot."""
-        for search_id, search in reversed(list(self._store.state.searches.items())):
-            publication, age = search.publication, time.time() - (search.status.finished_at or 0)
+        state = self._store.state
+        withheld_by_roster: dict[str, tuple[str, ...]] = {}
+        for search_id, search in reversed(list(state.searches.items())) if state.is_upgraded else ():
+            publication, version = search.publication, search.status.roster_version
             if (
-                publication
-                and not publication.explanations
-                and time.monotonic() >= self._retry_times.get((search_id, publication.graph_digest), 0.0)
-                and abs(age) > _BACKGROUND_DELAY
-                and self._store.state.is_upgraded
+                not (publication and version)
+                or any(not item.withheld_sites for item in publication.explanations)
+                or time.monotonic() < self._retry_times.get((search_id, publication.graph_digest), 0.0)
+                or abs(time.time() - (search.status.finished_at or 0)) <= _BACKGROUND_DELAY
             ):
-                retry_delay = _RETRY_DELAY
-                with log_failure("explain_published_graphs", search_id=search_id):
-                    if not await self.wait_for_explanations(search_id):
-                        retry_delay = math.inf
-                # A graph that keeps failing must not hold up the older ones.
-                self._retry_times[search_id, publication.graph_digest] = time.monotonic() + retry_delay
-                return
+                continue
+            if version not in withheld_by_roster:
+                names = state.get_roster(version).list_evidence_sites()
+                withheld_by_roster[version] = await list_withheld_sites(self._store, names)
+            # A site's consent can return, and its evidence must then be explained too.
+            if any(
+                {*item.withheld_sites} <= {*withheld_by_roster[version]} for item in publication.explanations
+            ):
+                continue
+            retry_delay = _RETRY_DELAY
+            with log_failure("explain_published_graphs", search_id=search_id):
+                retry_delay = 0.0 if await self.wait_for_explanations(search_id) else math.inf
+            # A graph that keeps failing must not hold up the older ones.
+            self._retry_times[search_id, publication.graph_digest] = time.monotonic() + retry_delay
+            return
 
     def _forget_task(self, search_id: str) -> None:
         if not (task := self._tasks.pop(search_id)).cancelled():

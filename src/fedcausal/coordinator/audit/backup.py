@@ -1,5 +1,6 @@
 """The audit trail of a backup. It gets an intact copy of every block that a replica has, or fails."""
 
+import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
 from functools import partial
@@ -7,9 +8,9 @@ from pathlib import Path
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.audit import LIST_AUDIT_BLOCKS, BlockPage, BlockRequest, StoredBlock
-from fedcausal.coordinator.audit.database import AuditDatabase
+from fedcausal.coordinator.audit.database import DATABASE_NAME, AuditDatabase
 from fedcausal.coordinator.cluster_report import connect_to_replica
-from fedcausal.protocol.errors import NotFoundError, UnavailableError
+from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory
 from fedcausal.transport.connection import Connection
 
@@ -34,6 +35,23 @@ def copy_audit_trail(connection: Connection, directory: Path) -> None:
         raise UnavailableError(
             f"the backup lacks {len(damaged)} audit blocks, such as {damaged[0].digest}: they are damaged, "
             "and no reachable replica has an intact copy. Everything else is backed up"
+        )
+
+
+def check_audit_trail(directory: Path) -> None:
+    """Raise InputError unless every block is intact. It changes no file, since a backup may be read-only."""
+    path = directory / DATABASE_NAME
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?immutable=1", uri=True)) as connection:
+            rows = connection.execute("SELECT digest, CAST(content AS BLOB) FROM blocks")
+            count = sum(StoredBlock(*row).verify_block() is None for row in rows)
+            problem = f"{count} blocks differ from their digests" if count else ""
+    except sqlite3.Error as error:
+        problem = str(error)
+    if problem:
+        raise InputError(
+            f"the backup's audit trail {path} is damaged: {problem}. Nothing was written. Replace "
+            f"{directory} with that of a replica or another backup, or remove it to restore without the trail"
         )
 
 

@@ -16,6 +16,7 @@ from fedcausal.protocol.files import create_directory
 logger = logging.getLogger(__name__)
 
 AUDIT_DIRECTORY_NAME = "audit"
+DATABASE_NAME = "trail.sqlite3"
 # Refusals are kept this long even over their quota, so that no flood displaces earlier ones.
 MIN_REFUSAL_RETENTION = 731 * 86400.0
 _PAGE_BYTES = 1 << 20
@@ -62,7 +63,7 @@ class AuditDatabase:
     """Use it on one thread. Every method raises UnavailableError if the disk fails, and can be repeated."""
 
     def __init__(self, directory: Path) -> None:
-        self._path = directory / "trail.sqlite3"
+        self._path = directory / DATABASE_NAME
         self._connection: sqlite3.Connection | None = None
 
     def close(self) -> None:

@@ -107,7 +107,7 @@ def find_study_exclusion(name: str, offer: Offer, dictionary: Dictionary) -> Exc
 def find_offer_exclusion(name: str, site: SiteState, offer: Offer) -> ExcludedSite | None:
     """Return why `offer`, the stored offer of `site`, cannot be used until the site replaces it."""
     if site.is_offer_unconfirmed and not site.is_ledger_unconfirmed:
-        detail = "the site has sent no offer for this study since it was readmitted, or since a restore"
+        detail = "the site has sent no offer for this study since its readmission, a new token or a restore"
         return ExcludedSite(name, "unconfirmed", detail)
     if site.is_offer_unconfirmed:
         detail = (

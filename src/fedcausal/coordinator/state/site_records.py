@@ -95,10 +95,17 @@ class SiteState(msgspec.Struct):
     def ledger_entry_count(self) -> int:
         return self.ledger_segments[-1].last_sequence_number if self.ledger_segments else 0
 
-    def distrust_offer(self) -> None:
-        """For a site that is readmitted: its steward's decisions were refused while it was out."""
+    def distrust_offer(self, keeps_consent: bool = False) -> None:
+        """For a site whose steward's decisions may have been refused, until it sends another offer.
+
+        With `keeps_consent`, its published evidence follows the stored offer meanwhile, if it did so before.
+        """
         if self.offer and not self.is_withdrawn:
-            self.is_offer_unconfirmed, self.is_consent_confirmed_by_admin = True, False
+            has_consent = not self.is_offer_unconfirmed or self.is_consent_confirmed_by_admin
+            self.is_offer_unconfirmed, self.is_consent_confirmed_by_admin = (
+                True,
+                keeps_consent and has_consent,
+            )
 
     def count_stored_bytes(self) -> int:
         ledger_bytes = sum(segment.byte_count for segment in self.ledger_segments)

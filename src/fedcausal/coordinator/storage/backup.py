@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.coordinator.audit.backup import copy_audit_trail
+from fedcausal.coordinator.audit.backup import check_audit_trail, copy_audit_trail
 from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.cluster_report import fetch_health_reports
 from fedcausal.coordinator.setup import (
@@ -129,8 +129,10 @@ def restore_backup(
     # A damaged backup is refused before anything is written.
     for _ in read_segments():
         pass
-    layout = create_replicas(output_directory, authority, replicas, state, read_segments)
     if (trail_directory := backup_directory / AUDIT_DIRECTORY_NAME).exists():
+        check_audit_trail(trail_directory)
+    layout = create_replicas(output_directory, authority, replicas, state, read_segments)
+    if trail_directory.exists():
         for replica_directory in layout.replica_directories.values():
             # A backup may be read-only, so its permissions are not copied.
             create_directory(target := replica_directory / AUDIT_DIRECTORY_NAME, mode=0o700)

@@ -71,11 +71,12 @@ class SetToken(Command, frozen=True):
             identity.set_lifetime(identity.lifetime if self.lifetime is None else self.lifetime, state.clock)
         if state.format_version >= 9:
             identity.previous_token_hash = identity.token_hash or identity.previous_token_hash
-        if state.format_version >= 11 and identity.token_hash is None:
+        if state.format_version >= 11 and self.token_hash is not None:
             # An offer of any study pins the site's key again, which must not confirm the others' offers.
-            for study_name in state.list_study_names():
-                if site := state.select_study(study_name).sites.get(self.name):
-                    site.distrust_offer()
+            views = map(state.select_study, state.list_study_names())
+            sites = [view.sites[self.name] for view in views if self.name in view.sites]
+            for site in sites if identity.token_hash is None or len(sites) > 1 else ():
+                site.distrust_offer(keeps_consent=identity.token_hash is not None)
         identity.token_hash, identity.is_suspended = self.token_hash, False
         if identity.role == "site":
             state.sites[self.name].public_key = None
@@ -161,6 +162,11 @@ class UpgradeFormat(Command, frozen=True):
     """Its entry has the new format, so a replica of the previous release stops instead of diverging."""
 
     format_version: int
+
+    @property
+    def is_allowed_after_rollback(self) -> bool:  # type: ignore[override]
+        """`AcceptRollback` needs the upgrade. The refusals of earlier releases replay as they were."""
+        return self.format_version >= 11
 
     def apply(self, state: State) -> None:
         if state.format_version == 1:

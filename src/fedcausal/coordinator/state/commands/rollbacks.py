@@ -85,7 +85,17 @@ class AcceptRollback(Command, frozen=True):
                 "an identity was invited, rotated or revoked in the lost writes, so --keep-tokens could "
                 "revive a revoked token; repeat the command without it"
             )
-        install_admin(state, self.admin_name, self.admin_token_hash)
+        admin = state.identities.get(self.admin_name)
+        is_expiring = (
+            admin and admin.role == "admin" and admin.token_hash == self.admin_token_hash and admin.lifetime
+        )
+        if not is_expiring or state.format_version < 11:
+            install_admin(state, self.admin_name, self.admin_token_hash)
+        elif not self.keeps_tokens or state.identities[self.admin_name].is_suspended:
+            raise InputError(
+                f"the token of {self.admin_name!r} expires, and it would be the only one that is not "
+                "suspended; accept the loss with an admin token that never expires"
+            )
         if not self.keeps_tokens:
             suspend_tokens(state, self.admin_name)
         history.generation = max(history.generation, rollback.position.generation)
