@@ -12,6 +12,7 @@ import pandas as pd
 import pytest
 
 from fedcausal.api.endpoints import GET_METRICS
+from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph
@@ -159,6 +160,10 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     assert not official.document.population
     assert official.document.roster_version != graph.roster_version
     assert client.run_search(kind="stored_only").document.roster_version == official.document.roster_version
+
+    rosters = map(client.get_roster, ("first", official.search_id))
+    changes = compare_graphs(graph, official.document, *rosters).input_changes
+    assert not [change for change in changes if change.description.startswith("Site ")]
 
     client.submit_search(search_id="small", population="oldest")
     wait_until(lambda: "too_few_records" in client.get_search("small").pause_reason)

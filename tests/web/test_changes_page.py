@@ -21,6 +21,7 @@ def compare_graphs(app, old_id, new_id):
     base_select.select_option(old_id)
     expect(app.page.locator("main")).to_contain_text(f"From {old_id} to {new_id}")
     expect(app.page.locator("main")).to_contain_text("What differs in the inputs")
+    expect(base_select).to_have_value(old_id)
 
 
 def test_neither_the_kind_of_search_nor_the_order_of_variables_is_a_difference(tmp_path):

@@ -142,7 +142,8 @@ def _compare_rosters(old: Roster, new: Roster) -> list[InputChange]:
     old_sites = {site.name: site for site in old.sites}
     changes = [
         InputChange("data", _describe_snapshot_change(old_sites[site.name], site))
-        for site in new.sites
+        # Each population has cohorts of its own, also of the same export.
+        for site in (new.sites if old.dictionary.population == new.dictionary.population else ())
         if _list_cohorts(old_sites.get(site.name, site)) != _list_cohorts(site)
     ]
     if names := sorted({name for name, _ in _list_entries(old.dictionary) ^ _list_entries(new.dictionary)}):

@@ -101,6 +101,7 @@ export class ChangesPage {
       return updateChildren(this.body, this.describeEmptyList());
     }
     updateChildren(this.baseSelect, createOptions(options, this.baseId));
+    if (this.baseSelect.value !== this.baseId) this.baseSelect.value = this.baseId;
     const getAge = (id) => published.findIndex((search) => search.search_id === id);
     return this.compareGraphs(...[this.searchId, this.baseId].sort((a, b) => getAge(b) - getAge(a)));
   }

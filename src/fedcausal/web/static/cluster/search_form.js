@@ -221,6 +221,11 @@ export class SearchForm {
         throw new Error("The cost has risen since it was shown. Check it, and submit the search again.");
       }
       const search = await sendJson("PUT", `v1/searches/${searchId}`, request);
+      if (this.isSubmitted && ["cancelled", "failed"].includes(search.state) && this.searchId === searchId) {
+        // The id names the search that has ended, so this click asks for another.
+        Object.assign(this, { searchId: null, isSubmitted: false });
+        return this.submit(event);
+      }
       setChildren(this.message, this.describeSubmission(search));
       this.isSubmitted = this.searchId === search.search_id;
       this.onSubmitted();

@@ -155,7 +155,7 @@ export class GraphPage {
     this.showPanel(createParagraph("Loading the evidence…", "muted"));
     const edge = this.edges.get(getPairKey(...selection));
     const actions = [
-      createButton("Print dossier", () => print()),
+      createButton("Print dossier", () => this.printDossier(source, selection)),
       source.downloadDossier && createButton("Download dossier", () => source.downloadDossier(...selection)),
     ];
     const parts = await source.getDossier(...selection).then(
@@ -163,6 +163,19 @@ export class GraphPage {
       (error) => [createError(error)],
     );
     if (this.selection === selection) this.showPanel(...parts);
+  }
+
+  /** A fit may have changed the dossier since the pair was selected. */
+  async printDossier(source, selection) {
+    const isSelected = () => JSON.stringify(this.selection) === JSON.stringify(selection);
+    try {
+      const dossier = await source.getDossier(...selection);
+      if (!isSelected()) return;
+      setChildren(this.printout, dossier);
+      print();
+    } catch (error) {
+      if (isSelected()) this.panel.prepend(createError(error));
+    }
   }
 
   showPanel(content, printout = null) {
