@@ -99,6 +99,7 @@ def test_undelivered_minimum_fails_and_the_next_approval_delivers_it(
 ):
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="Repeat this command"):
         patch.setattr(coordinator, "hook", drop_connection)
+        patch.setattr("fedcausal.cli.site_approval._RESTRICTION_TIMEOUT", 0)
         for module in ("site_recovery", "site_approval"):
             patch.setattr(f"fedcausal.cli.{module}.OPTIONAL_STEP_TIMEOUT", 0)
         run_command("approve", paid_site.path, "--yes", "--min-record-count", 50)

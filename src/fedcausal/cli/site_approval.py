@@ -21,6 +21,8 @@ if TYPE_CHECKING:
     from fedcausal.site.storage.directory import SiteDirectory
 
 _Struct = TypeVar("_Struct", bound="msgspec.Struct")
+# In seconds. A restriction fails without the coordinator, so it outlasts a change of the leader.
+_RESTRICTION_TIMEOUT = 10.0
 
 
 def approve_study(
@@ -258,14 +260,15 @@ def _deliver_restrictions(
     from fedcausal.site.lifecycle.studies import fetch_bound_studies
 
     deliveries, site_config = {}, directory.site.read_config()
-    for item in fetch_bound_studies(directory, OPTIONAL_STEP_TIMEOUT):
+    timeout = _RESTRICTION_TIMEOUT if is_restriction or has_minimum else OPTIONAL_STEP_TIMEOUT
+    for item in fetch_bound_studies(directory, timeout):
         if item != directory:
             site_recovery.catch_up_history(item)
         config = item.read_config()
         approval = config.limit_approval(site_config)
         is_stopped = bool(config.export and approval and not approval.permits_export(config.export))
         is_changed = (is_restriction and item == directory) or (has_minimum and is_stopped)
-        deliveries[item] = deliver_restriction(item, OPTIONAL_STEP_TIMEOUT, is_changed=is_changed)
+        deliveries[item] = deliver_restriction(item, timeout, is_changed=is_changed)
     return deliveries
 
 

@@ -94,3 +94,27 @@ def test_new_price_keeps_an_unanswered_correction_in_service_while_another_expor
     waiting_entry = site.refresh_export(2)
     site.apply_command(commands.LowerBudget(0.1))
     assert list_cohort_ids(site) and site.config.waiting_snapshot.cohorts == (waiting_entry,)
+
+
+@pytest.mark.xfail(strict=True, reason="each export that has answered nothing commits 5% of its price")
+def test_unanswered_exports_leave_the_correction():
+    site = start_site(100_000)
+    for revision in range(1, 25):
+        site.send_offer()
+        site.refresh_export(revision)
+    release_offer(site)
+    site.refresh_export(25)
+    assert site.replace_export()
+
+
+@pytest.mark.xfail(strict=True, reason="an export starts only with the frozen copies of all its additions")
+def test_lost_copy_of_a_small_addition_does_not_delay_a_waiting_export(site, monkeypatch):
+    site.refresh_export(1)
+    lost_entry, project_entry = site.add_patients(1), site._project_entry
+    monkeypatch.setattr(
+        site,
+        "_project_entry",
+        lambda entry, names: None if entry == lost_entry else project_entry(entry, names),
+    )
+    site.advance_date(date(2027, 4, 1))
+    assert not site.send_offer().has_waiting_refresh
