@@ -1,4 +1,4 @@
-"""Measures which separated pairs the default search flags as site-specific.
+"""Measures which pairs the default search flags as site-specific.
 
 python -m benchmarks.site_specific [--scenarios NAME...] [--seeds 401 402 403] [--processes 3]
 
@@ -36,7 +36,7 @@ def count_flags(name, seed):
     truth = build_truth(model)
     tables = {site: model.get_table(site) for site in model.site_names}
     graph = run_reference(PooledSites(model.dictionary, tables, seed, thread_count=1)).graph
-    flagged = {(item.x, item.y) for item in graph.separated if item.site_specific}
+    flagged = {(item.source, item.target) for item in graph.edges if "site_specific" in item.flags}
     planted = {(pair.x, pair.y) for pair in truth.site_specific_pairs}
     true_pairs = {tuple(sorted((edge.source, edge.target))) for edge in truth.edges}
     site_graphs = [build_site_graph(model, truth, site) for site in model.sites if site.measurement_errors]

@@ -58,6 +58,8 @@ def _conceal_finding(finding: Json, may_conceal: PairPredicate, is_pair_held: bo
     if (test := finding.get("weakest_test")) and _is_covered(test["key"], may_conceal):
         finding = finding | {"weakest_test": _conceal_summary(test)}
     is_concealed = is_pair_held and may_conceal(finding["source"], finding["target"])
+    if is_concealed and finding.get("status_reason", "").startswith("the sites disagree"):
+        finding = finding | {"status_reason": "the tests show neither a dependence nor its absence"}
     return _conceal_flags(finding) if is_concealed else finding
 
 

@@ -107,6 +107,8 @@ class GaussianTester:
         records, error = np.zeros(len(batch), RECORD_DTYPE), self.margin / 4
         records["effect"], records["standard_error"] = effects * (effects > ROUNDING_ERROR), error
         records["z_score"] = records["all_sites_z_score"] = records["effect"] / error
+        # The oracle's sites have one distribution, so they replicate every effect.
+        records["typical_effect"] = records["shown_effect"] = records["effect"]
         records["site_count"] = is_holder.sum(axis=0)
         records[is_fixed | (records["site_count"] == 0)] = 0
         return records

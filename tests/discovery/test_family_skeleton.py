@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.discovery.checks import pair_checks as checks
-from fedcausal.discovery.checks.coverage import check_remote_sets
+from fedcausal.discovery.checks.coverage import check_remote_sets, check_unadjusted_tests
 from fedcausal.discovery.inputs import load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.skeleton.rivals import is_contradicted, remove_refuted_rivals
@@ -127,12 +127,8 @@ def test_pair_that_another_set_cancels_is_unresolved():
     search = Search(Case(generate_columns, ""), (10_000,) * 3, tiers=(("a", "d"), ("b",), ("c",)))
 
     assert search.get_status("a", "c") == "unresolved"
-    assert (
-        search.get_status(
-            "a", "c", omitted_checks=(checks.check_other_sets, check_remote_sets, check_support)
-        )
-        == "adjacent"
-    )
+    omitted_checks = checks.check_other_sets, check_remote_sets, check_unadjusted_tests, check_support
+    assert search.get_status("a", "c", omitted_checks=omitted_checks) == "adjacent"
 
 
 def test_bound_of_a_separation_by_another_set_covers_the_effect_given_the_parents():

@@ -246,13 +246,16 @@ def test_alpha_moves_the_threshold_of_a_family_test():
     assert (key.method, verdicts) == ("family", ["dependent", "inconclusive"])
 
 
-def test_dependence_at_one_site_is_site_specific():
+def test_dependence_at_one_site_is_unresolved():
     def generate_pair(rng, row_count, site_index):
         cause, x = rng.normal(size=(2, row_count))
         return {"cause": cause, "x": x, "y": add_noise(rng, 0.5 * cause + 0.3 * x * (site_index == 0))}
 
     sites = PooledSites(*build_study(Case(generate_pair, ""), (80_000,) * 6, 1), 1, thread_count=1)
-    graph = run_reference(sites).graph
+    edges = {(edge.source, edge.target): edge for edge in run_reference(sites).graph.edges}
 
-    assert [(item.x, item.y) for item in graph.separated if item.site_specific] == [("x", "y")]
-    assert np.all([edge.status == "adjacent" for edge in graph.edges]) and len(graph.edges) == 1
+    assert {pair: edge.status for pair, edge in edges.items()} == {
+        ("cause", "y"): "adjacent",
+        ("x", "y"): "unresolved",
+    }
+    assert "site_specific" in edges["x", "y"].flags and edges["x", "y"].grade != "probable"

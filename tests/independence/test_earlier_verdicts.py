@@ -25,6 +25,7 @@ DIGESTS = {
     7: "11603dca324e732af90c8b17e9c8fd47",
     8: "0064736364f404bd2f4dce1fec464fa8",
     9: "0064736364f404bd2f4dce1fec464fa8",
+    10: "e0aebfb6e0817cbb96afd69ffb350190",
 }
 
 
@@ -48,7 +49,7 @@ def create_segments(version):
         if version >= 8:
             records["notable_effect"], records["path_misfit"] = draw_values(0.05), draw_values(0.02)
             records["sign_free_effect"] = draw_values(0.1) * (draw_values(1) > 0.3)
-            records["limitations"] = draw_values(6) % 4
+            records["limitations"] = draw_values(6) % 4 if version < 10 else draw_values(12) % 8
         given = np.full((len(x), given_count), 100, np.int16)
         segments.append(encode_segment(Batch(x, y, given, given[:, :0]), records, 1 if version < 8 else 2))
     return segments
@@ -59,7 +60,7 @@ def test_stored_tests_read_as_in_their_own_release(version):
     inspector = Inspector(Roster(DICTIONARY, (), version), None, DecidedTests(create_segments(version)))
     summaries = [test.summary for item in THRESHOLDS for test in inspector.list_tests(0, 10_000, item)]
     assert len({summary.verdict for summary in summaries}) == 4
-    assert len({flag for summary in summaries for flag in summary.flags}) == 3
+    assert len({flag for summary in summaries for flag in summary.flags}) == (3 if version < 10 else 4)
     assert compute_digest(msgspec.json.encode(summaries))[:32] == DIGESTS[version]
 
 

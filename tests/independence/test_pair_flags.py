@@ -20,6 +20,11 @@ def find_separation(study, **settings):
     )
 
 
+def is_unresolved_for_one_site(study):
+    [edge] = [item for item in study.search_graph().edges if (item.source, item.target) == ("x", "y")]
+    return edge.status == "unresolved" and "only one shows a dependence" in edge.status_reason
+
+
 def test_path_that_is_strong_at_one_site_is_not_site_specific():
     rng = np.random.default_rng(1)
     study = Study([sample_chain(rng, slope) for slope in (0.5, 0.02, 0.02, 0.02)])
@@ -28,9 +33,9 @@ def test_path_that_is_strong_at_one_site_is_not_site_specific():
     assert not find_separation(study).site_specific
 
 
-def test_artefact_that_no_set_removes_is_site_specific():
+def test_artefact_that_no_set_removes_is_unresolved():
     rng = np.random.default_rng(2)
-    assert find_separation(Study([sample_chain(rng, 0.5, size) for size in (0.6, 0, 0, 0)])).site_specific
+    assert is_unresolved_for_one_site(Study([sample_chain(rng, 0.5, size) for size in (0.6, 0, 0, 0)]))
 
 
 def test_set_that_the_site_lacks_does_not_clear_its_artefact():
@@ -38,7 +43,7 @@ def test_set_that_the_site_lacks_does_not_clear_its_artefact():
     sites = [sample_chain(rng, 0.0, size) for size in (0.6, 0, 0, 0)]
     del sites[0]["m"]
 
-    assert find_separation(Study(sites)).site_specific
+    assert is_unresolved_for_one_site(Study(sites))
 
 
 @pytest.mark.xfail(

@@ -9,8 +9,9 @@ import pytest
 from fedcausal.independence import parameters
 from fedcausal.independence.family import parameters as family_parameters
 from fedcausal.independence.moment.moments import count_slots
+from fedcausal.independence.moment.replication import measure_replication
 from fedcausal.independence.moment.statistic import combine_strata, estimate_stratum
-from fedcausal.independence.records import FORMAT_1_DTYPE
+from fedcausal.independence.records import FORMAT_1_DTYPE, REPLICATION_DTYPE
 from fedcausal.protocol.roster import TEST_CODE_VERSION
 from fedcausal.protocol.tester import create_batch
 from testbed.moment_studies import Study
@@ -28,7 +29,7 @@ PARAMETER_DIGESTS = {
     8: "a7ea015db8376987",
     9: "6bf4c70ec360341e",
     10: "5390b8519c4f5aec",
-    11: "5390b8519c4f5aec",
+    11: "d3eace693a340cf5",
 }
 
 
@@ -59,24 +60,24 @@ def test_records_are_those_of_the_specification(noise_seed):
         for size in (0, 1, 1, 2, 3, 4, 7)
     ]
     sites = [stratum.site_index for stratum in study.engine.strata]
-    expected = np.array(
-        [
-            combine_strata(
-                [estimate_stratum(item, slot_counts, *key) for item in study.engine.moments], sites
-            )
-            for key in keys
-        ]
-    )
+    estimates = [[estimate_stratum(item, slot_counts, *key) for item in study.engine.moments] for key in keys]
+    expected = np.array([combine_strata(item, sites) for item in estimates])
+    for record, item in zip(expected, estimates, strict=True):
+        for field, value in measure_replication(item, sites, record["all_sites_z_score"])._asdict().items():
+            record[field] = value
 
     x, y, given = zip(*keys, strict=True)
     records = study.engine.compute_records(create_batch(x, y, pad_sets(given)))
 
     for field in FORMAT_1_DTYPE.names:
         assert records[field] == pytest.approx(expected[field], rel=1e-3, abs=1e-5), field
+    for field in REPLICATION_DTYPE.names:
+        assert records[field] == pytest.approx(expected[field], rel=1e-2, abs=1e-5), field
     # The keys reach every branch of the specification.
     assert len(sites) > len(set(sites)) == 5
     assert set(expected["component"]) == {0, 1, 2, 3} and {0, 5} <= set(expected["site_count"])
     assert expected["has_opposite_signs"].any() and expected["heterogeneity"].any()
+    assert {0, 1, 2} <= set(np.digitize(expected["minority_odds"], [1e-10, 1.01]))
     assert (expected["z_score"] != expected["all_sites_z_score"]).any()
 
 

@@ -13,6 +13,15 @@ from fedcausal.protocol.tester import Verdict
 # The share of true edges among the unresolved pairs, as a linear function of the share of the sampled graphs
 # with the edge and of the probability of a notable edge. journal/false-separations.md has the calibration.
 _BASE_WEIGHT, _EVIDENCE_WEIGHT = 0.2, 0.35
+# These doubt a dependence for its bias, which every replicate and every sampled graph shares.
+_BIAS_REASONS = frozenset(
+    (
+        UnresolvedReason.MINORITY_OF_SITES,
+        UnresolvedReason.RESIDUAL_PATH,
+        UnresolvedReason.RARE_CAUSE,
+        UnresolvedReason.NULL_SET,
+    )
+)
 
 
 class Support(NamedTuple):
@@ -42,12 +51,22 @@ def measure_support(evidence: Evidence, pairs: Sequence[Pair]) -> list[Support]:
     return supports
 
 
-def calibrate_support(evidence: Evidence, pair: Pair, support: Support) -> tuple[float, float]:
+def is_biased(findings: Sequence[Finding[TestKey]]) -> bool:
+    """Return whether the sites fail to replicate the pair's dependence, so that no replicate confirms it."""
+    return any(finding.code in _BIAS_REASONS for finding in findings)
+
+
+def calibrate_support(
+    evidence: Evidence, pair: Pair, support: Support, findings: Sequence[Finding[TestKey]]
+) -> tuple[float, float]:
     """Return the published support of an unresolved pair, and the share of its replicates without a verdict.
 
     Those replicates count with the probability that the other evidence gives the edge, and at least half
     unless the deciding test shows independence.
     """
+    if is_biased(findings):
+        undecided = support.dependent + support.undecided
+        return round(_BASE_WEIGHT * undecided, 2), undecided
     # A check has doubted the separation, and so that of every replicate.
     is_doubted = evidence.tests[pair].verdict == Verdict.INDEPENDENT
     undecided = 1 - support.dependent if is_doubted else support.undecided

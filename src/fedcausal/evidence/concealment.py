@@ -17,6 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedcausal.discovery.checks.finding import SITE_REASON_PREFIX
 from fedcausal.independence.site_differences import NOTE_PREFIX
 from fedcausal.protocol.graph_document import (
     Edge,
@@ -34,6 +35,7 @@ CONCEALED_FLAG = "concealed"
 _FLAGS_ABOUT_SITES = ("heterogeneous", "site_specific")
 # The note has the sum of all sites' record counts.
 _SAMPLE_NOTE_PREFIX = "The regressions of the query plan use about"
+_CONCEALED_REASON = "the tests show neither a dependence nor its absence"
 _STATISTICS = ("effect", "effect_lower", "effect_upper", "log_p", "record_count", "heterogeneity")
 
 # A concealed pair has verdicts under these thresholds only. Under any, a bisection would find its statistic.
@@ -125,7 +127,11 @@ class Concealment:
             return replace(finding, effect_upper=bound) if self._is_pooled else finding
         test = finding.weakest_test and self.conceal_test(finding.weakest_test)
         if self.covers_pair(finding.source, finding.target):
-            return replace(finding, weakest_test=test, flags=_conceal_flags(finding.flags))
+            reason = finding.status_reason
+            reason = _CONCEALED_REASON if reason.startswith(SITE_REASON_PREFIX) else reason
+            return replace(
+                finding, weakest_test=test, flags=_conceal_flags(finding.flags), status_reason=reason
+            )
         return finding if test is finding.weakest_test else replace(finding, weakest_test=test)
 
 

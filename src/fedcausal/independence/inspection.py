@@ -14,7 +14,7 @@ from fedcausal.independence.earlier_verdicts import LAST_EARLIER_VERSION, summar
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.records import RECORD_DTYPE, Records, compute_errors
-from fedcausal.independence.segments import SEGMENT_FORMAT_VERSION, get_stored_bytes
+from fedcausal.independence.segments import get_format_version, get_stored_bytes
 from fedcausal.independence.verdicts import VERDICT_NAMES, VerdictRule
 from fedcausal.protocol.errors import NotFoundError
 from fedcausal.protocol.graph_document import TestKey, TestSummary, VerdictName
@@ -171,8 +171,7 @@ class Inspector:
             summaries = summarize_earlier_tests(version, batch, dictionary.names, get_records, thresholds)
         else:
             summaries = self.create_verdict_rule(thresholds, get_records).summarize_tests(batch, dictionary)
-        format_version = 1 if version < 8 else SEGMENT_FORMAT_VERSION
-        records = get_stored_bytes(get_records(batch), format_version)
+        records = get_stored_bytes(get_records(batch), get_format_version(version))
         return [
             InspectedTest(summary, record.tobytes())
             for summary, record in zip(summaries, records, strict=True)

@@ -56,6 +56,29 @@ OUTLIER_RATIO = 0.5
 # No site is left out if a second one credibly shows this share of its effect.
 SECOND_SITE_RATIO = 0.1
 
+# Replication at the sites. `moment/replication.py` has the two models that these constants define.
+
+# A site shows an effect from this z-score beyond its bias bound.
+SITE_Z = 3.5
+# The bias of a site's estimate has about this share of its bound as its deviation.
+SITE_BIAS_SHARE = 0.5
+# Sites whose errors are below this have about equal weights, so that the largest site does not decide.
+EFFECT_FLOOR = 0.01
+# The direction of an effect has the cells above this chi-square at the leading site.
+MIN_CELL_CHI_SQUARE = 4.0
+# A site takes part if it has the cells with this share of the squared effect of the leading site.
+MIN_PROJECTED_SHARE = 0.8
+# Without an edge, one of these shares of the sites has no effect.
+NULL_SITE_SHARES = (0.5, 0.7, 0.85)
+# The deviations of those sites' effects and of the other sites', relative to the shown effect.
+NULL_VARIATION, SHOWN_VARIATION = 0.05, 0.5
+# Of the sites that show an effect without an edge, this share has the opposite sign.
+OPPOSITE_SIGN_SHARE = 0.1
+# With an edge, the sites' effects have one of these relative deviations, apart from a share of outliers.
+EDGE_VARIATIONS, OUTLIER_SITE_SHARE = (0.1, 0.25, 0.45, 0.9), 0.03
+# Stored odds lie between this and its reciprocal.
+MAX_ODDS = 1e9
+
 # The search
 
 # Pooled correlations propose an edge above this partial correlation. Tests find the weaker ones.

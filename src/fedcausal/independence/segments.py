@@ -5,13 +5,20 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.independence.records import FORMAT_1_DTYPE, RECORD_DTYPE, Records
+from fedcausal.independence.records import FORMAT_1_DTYPE, FORMAT_2_DTYPE, RECORD_DTYPE, Records
 from fedcausal.protocol.encoding import check_format_version, decode_arrays, encode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.tester import Method, TestBatch
 
 # Increment with any change to RECORD_DTYPE, and convert older records in `decode_segment`.
-SEGMENT_FORMAT_VERSION = 2
+SEGMENT_FORMAT_VERSION = 3
+# By format version. Each format is a prefix of the next.
+_RECORD_SIZES = {1: FORMAT_1_DTYPE.itemsize, 2: FORMAT_2_DTYPE.itemsize, 3: RECORD_DTYPE.itemsize}
+
+
+def get_format_version(test_code_version: int) -> int:
+    """Return the format in which the release of `test_code_version` stores its tests."""
+    return 1 if test_code_version < 8 else 2 if test_code_version < 11 else 3
 
 
 def view_record_bytes(records: Records) -> NDArray[np.uint8]:
@@ -21,7 +28,7 @@ def view_record_bytes(records: Records) -> NDArray[np.uint8]:
 
 def get_stored_bytes(records: Records, format_version: int) -> NDArray[np.uint8]:
     """Like `view_record_bytes`, with only the fields that `format_version` has."""
-    return view_record_bytes(records)[:, : (FORMAT_1_DTYPE if format_version == 1 else RECORD_DTYPE).itemsize]
+    return view_record_bytes(records)[:, : _RECORD_SIZES[format_version]]
 
 
 def filter_segment(
@@ -50,14 +57,12 @@ def encode_segment(batch: TestBatch, records: Records, format_version: int = SEG
 
 
 def decode_segment(segment: bytes | memoryview) -> tuple[TestBatch, Records]:
-    """Return read-only views of `segment`, or a copy of the records of format 1."""
+    """Return read-only views of `segment`, or a copy of the records of an earlier format."""
     arrays = decode_arrays(segment)
     try:
         record_bytes = arrays["records"]
-        if (version := int(arrays["format_version"])) == 1:
-            record_bytes = np.pad(
-                record_bytes, ((0, 0), (0, RECORD_DTYPE.itemsize - FORMAT_1_DTYPE.itemsize))
-            )
+        if (version := int(arrays["format_version"])) in range(1, SEGMENT_FORMAT_VERSION):
+            record_bytes = np.pad(record_bytes, ((0, 0), (0, RECORD_DTYPE.itemsize - _RECORD_SIZES[version])))
         else:
             check_format_version("test segment", version, SEGMENT_FORMAT_VERSION)
         method = Method(int(arrays["method"]))

@@ -25,6 +25,19 @@ def check_remote_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             yield Finding(pair, code, (test.key,))
 
 
+def check_unadjusted_tests(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The pair is independent given the empty set. A wrong order explains that as well as a cancellation."""
+    # No moment test has the learned shapes.
+    edges = [
+        test
+        for test in evidence.tests.values()
+        if test.verdict == Verdict.DEPENDENT and not test.is_learned_shape
+    ]
+    for test in evidence.tester.run_tests([TestKey(*edge.key.pair, frozenset()) for edge in edges]):
+        if test.verdict == Verdict.INDEPENDENT and not find_separating_challenge(evidence, test.key.pair):
+            yield Finding(test.key.pair, UnresolvedReason.UNADJUSTED, (test.key,))
+
+
 def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A possible separator has two variables, or one and an end, that are never observed together.
 
@@ -96,4 +109,4 @@ def _list_obstacles(
                 yield variable
 
 
-COVERAGE_CHECKS = (check_remote_sets, check_unobserved_variables)
+COVERAGE_CHECKS = (check_remote_sets, check_unadjusted_tests, check_unobserved_variables)

@@ -8,7 +8,7 @@ from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.report.reasons import describe_finding
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.statuses import Skeleton
-from fedcausal.discovery.support import Support, calibrate_support, measure_support
+from fedcausal.discovery.support import Support, calibrate_support, is_biased, measure_support
 from fedcausal.independence.family import verdicts
 from fedcausal.independence.family.verdicts import Pair
 from fedcausal.independence.parameters import MIN_SUPPORT
@@ -97,7 +97,7 @@ class PairReporter:
         reason, doubtful_key, grade = "", None, None
         total, undecided = support.total, support.undecided
         if findings:
-            total, undecided = calibrate_support(self._evidence, pair, support)
+            total, undecided = calibrate_support(self._evidence, pair, support, findings)
             finding = findings[0]
             # A finding can rest on the tests of other pairs.
             own_keys = (key for key in finding.tests if {*key.pair} == {*pair})
@@ -122,7 +122,8 @@ class PairReporter:
     def _grade_pair(self, pair: Pair, support: Support) -> Grade:
         """The replicates of the deciding test, and the sampled graphs, must agree."""
         edge_share = self._evidence.orders.edge_shares[pair]
-        if support.deciding_dependent >= MIN_SUPPORT and edge_share >= MIN_SUPPORT:
+        is_confirmed = support.deciding_dependent >= MIN_SUPPORT and edge_share >= MIN_SUPPORT
+        if is_confirmed and not is_biased(self.skeleton.findings[pair]):
             return "probable"
         is_refuted = (
             1 - support.dependent - support.undecided >= MIN_SUPPORT and 1 - edge_share >= MIN_SUPPORT

@@ -12,6 +12,8 @@ from fedcausal.independence.family.estimates import (
     sum_columns,
 )
 from fedcausal.independence.family.verdicts import judge_intervals
+from fedcausal.independence.kernel.cells import Cells
+from fedcausal.independence.kernel.replication import write_replication
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO
 from fedcausal.independence.records import (
@@ -31,7 +33,17 @@ _VARIANCE_TOLERANCE = 1.25
 
 def judge_estimates(estimates: Estimates, notable_effects: Floats) -> Indices:
     """Return `Verdict` codes of the mean effect, and of the sites' own effects, which may cancel in it."""
-    verdicts, counts = _judge_means(estimates, notable_effects), estimates.site_counts
+    verdicts, (is_heterogeneous, is_replicated) = (
+        _judge_means(estimates, notable_effects),
+        _judge_sites(estimates),
+    )
+    site_verdicts = np.where(is_replicated, Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
+    return np.where(is_heterogeneous & (verdicts != Verdict.DEPENDENT), site_verdicts, verdicts)
+
+
+def _judge_sites(estimates: Estimates) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return where some sites show an effect by themselves, and where most do."""
+    counts = estimates.site_counts
     limits = np.maximum(estimates.misfits, parameters.MIN_EFFECT)[:, None]
     squares = np.maximum(np.abs(estimates.site_effects) - limits, 0) ** 2 * estimates.site_precisions
     # The zeros of the absent sites come first.
@@ -41,8 +53,7 @@ def judge_estimates(estimates: Estimates, notable_effects: Floats) -> Indices:
     # any sign.
     lower_sums = sums[np.arange(len(sums)), -1 - counts // 2]
     is_replicated = convert_chi_square(lower_sums, (counts + 1) // 2) > parameters.INDEPENDENT_Z
-    site_verdicts = np.where(is_replicated, Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
-    return np.where(is_heterogeneous & (verdicts != Verdict.DEPENDENT), site_verdicts, verdicts)
+    return is_heterogeneous, is_heterogeneous & is_replicated
 
 
 def select_deciding_rows(owners: Indices, estimates: Estimates, notable_effects: Floats) -> Indices:
@@ -104,7 +115,14 @@ def build_records(overall: Estimates, notable_effects: Floats) -> Records:
     is_sign_free = (verdicts == Verdict.DEPENDENT) & (mean_verdicts != Verdict.DEPENDENT)
     # The zeros of the absent sites come first.
     middles = np.take_along_axis(np.sort(sizes, axis=1), -(np.column_stack([counts + 1, counts + 2]) // 2), 1)
-    records["sign_free_effect"], records["component"] = middles.mean(axis=1) * is_sign_free, is_sign_free
+    # The variance between sites can leave the mean near its threshold, although most sites show the effect.
+    lowered = estimates._replace(effects=np.maximum(effects - parameters.PRECISION_Z * errors, 0))
+    needs_sites = (verdicts == Verdict.DEPENDENT) & (
+        _judge_means(lowered, notable_effects) != Verdict.DEPENDENT
+    )
+    needs_sites &= _judge_sites(estimates)[1] & (counts >= _MIN_OUTLIER_SITE_COUNT)
+    records["sign_free_effect"] = middles.mean(axis=1) * (is_sign_free | needs_sites)
+    records["component"] = is_sign_free
     limitations = np.where(mean_verdicts == Verdict.DEPENDENT, CANNOT_CONFIRM, CANNOT_SEPARATE)
     records["limitations"] = limitations * ((verdicts != mean_verdicts) & ~is_sign_free)
     between_variances = estimate_between_variances(estimates.site_effects, estimates.site_precisions)
@@ -116,7 +134,22 @@ def build_records(overall: Estimates, notable_effects: Floats) -> Records:
     records["noise_share"] = np.minimum(estimates.noise_errors / errors, 1) ** 2
     records["has_opposite_signs"] = (credible_effects > 0).any(axis=1) & (credible_effects < 0).any(axis=1)
     records["notable_effect"], records["is_negative"] = notable_effects, estimates.effects < 0
+    _write_replication(overall, records)
     return records
+
+
+def _write_replication(estimates: Estimates, records: Records) -> None:
+    """Each site is a stratum with one cell, whose bias bound is the lack of fit."""
+    effects, precisions = (
+        item.T.astype(np.float32, order="C") for item in (estimates.site_effects, estimates.site_precisions)
+    )
+    figures = np.zeros((*effects.shape, 4), np.float32)
+    figures[:, :, 0], figures[:, :, 2] = estimates.misfits, precisions > 0
+    cell_starts, sites = np.arange(len(records) + 1), np.arange(len(effects))
+    if len(records):
+        write_replication(
+            Cells(effects, precisions, figures), cell_starts, np.diff(cell_starts), sites, records
+        )
 
 
 def _find_outliers(

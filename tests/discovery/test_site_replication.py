@@ -1,0 +1,170 @@
+"""Differences between sites become no edges, and edges that the sites replicate stay."""
+
+import numpy as np
+import pytest
+
+from fedcausal.evidence.concealment import Concealment
+from testbed.accuracy_cases import add_noise, draw_binary
+from testbed.accuracy_harness import Case, find_errors, search_case
+from testbed.moment_studies import Study
+
+EFFECTS = ("a", "b", "c")
+FORK = "cause>a cause>b cause>c"
+
+
+def find_edge(graph, *pair):
+    return next(edge for edge in graph.edges if (edge.source, edge.target) == pair)
+
+
+def assert_fork_is_recovered(case, row_counts):
+    """No claim is wrong, and every true edge is `adjacent`."""
+    result = search_case(case, row_counts)
+    errors = find_errors(case, result.graph)
+    assert errors.keys() <= {"unresolved"}
+    assert all(item.endswith("(no edge)") for item in errors.get("unresolved", ()))
+    return result
+
+
+def create_assay_case(error_site_count):
+    def generate_columns(rng, row_count, site_index):
+        cause = rng.normal(size=row_count)
+        error = 0.6 * rng.normal(size=row_count) * (site_index < error_site_count)
+        return {"cause": cause + error} | {name: add_noise(rng, 0.8 * cause) for name in EFFECTS}
+
+    return Case(generate_columns, FORK)
+
+
+@pytest.mark.parametrize(
+    ("error_site_count", "row_counts"), [(2, (300_000,) * 2 + (10_000,) * 6), (17, (30_000,) * 36)]
+)
+def test_measurement_error_at_a_minority_of_sites_gives_no_edge(error_site_count, row_counts):
+    graph = assert_fork_is_recovered(create_assay_case(error_site_count), row_counts).graph
+
+    for edge in graph.edges:
+        assert edge.status == "adjacent" or (edge.support <= 0.6 and edge.grade != "probable")
+
+
+def test_cohorts_of_one_site_count_as_one_site():
+    rng, site_indices = np.random.default_rng(1), [0] * 12 + [1, 2, 3]
+    causes = rng.normal(size=(len(site_indices), 20_000))
+    cohorts = [
+        {"x": x, "y": add_noise(rng, 0.2 * x * (index == 0))}
+        for x, index in zip(causes, site_indices, strict=True)
+    ]
+
+    assert Study(cohorts, site_indices=site_indices).compute_record("x", "y")["minority_odds"] > 10
+    assert Study(cohorts).compute_record("x", "y")["minority_odds"] < 1
+
+
+def test_sites_without_the_deciding_set_refute_an_edge():
+    """Only the two sites with the error hold `extra`, which is another cause of each effect."""
+
+    def generate_columns(rng, row_count, site_index):
+        cause, *extras = rng.normal(size=(3, row_count))
+        columns = {name: add_noise(rng, 0.8 * cause + 0.4 * extras[i]) for i, name in enumerate("ab")}
+        if site_index > 1:
+            return columns | {"cause": cause}
+        error = 0.6 * rng.normal(size=row_count)
+        return columns | {"cause": cause + error, "extra_a": extras[0], "extra_b": extras[1]}
+
+    case = Case(generate_columns, "cause>a cause>b extra_a>a extra_b>b")
+    result = assert_fork_is_recovered(case, (200_000,) * 2 + (20_000,) * 6)
+
+    edge = find_edge(result.graph, "a", "b")
+    assert edge.status_reason.startswith("the sites disagree") and edge.doubtful_test.given == ("cause",)
+    assert (edge.support, edge.grade) == (0.2, "possible")
+    concealed = Concealment(result.inspector.roster, ["site00"]).conceal_finding(edge)
+    assert concealed.status == "unresolved" and "site" not in concealed.status_reason
+
+
+@pytest.mark.parametrize("site_count", [2, 3, 8])
+def test_edge_whose_slope_differs_between_sites_stays_beside_a_strong_path(site_count):
+    def generate_columns(rng, row_count, site_index):
+        cause = rng.normal(size=row_count)
+        a = add_noise(rng, 0.8 * cause)
+        slope = (0.1, 0.2, 0.14, 0.07, 0.25, 0.12, 0.17, 0.09)[site_index]
+        return {"cause": cause, "a": a, "b": add_noise(rng, 0.8 * cause + slope * a)}
+
+    case = Case(generate_columns, "cause>a cause>b a>b")
+
+    assert find_errors(case, search_case(case, (50_000,) * site_count).graph) == {}
+
+
+def test_edge_that_no_small_site_shows_by_itself_is_replicated():
+    rng = np.random.default_rng(2)
+    sites = [{"x": x, "y": add_noise(rng, 0.025 * x)} for x in rng.normal(size=(60, 6000))]
+
+    assert Study(sites).compute_record("x", "y")["minority_odds"] < 1
+
+
+def test_level_effects_that_differ_between_sites_give_no_edge():
+    def generate_columns(rng, row_count, site_index):
+        wards, effects = rng.integers(0, 12, row_count), rng.normal(size=12)
+        effects = 0.5 * (effects - effects.mean()) / effects.std()
+        return {"cause": wards} | {name: add_noise(rng, effects[wards]) for name in EFFECTS}
+
+    assert_fork_is_recovered(Case(generate_columns, FORK, {"cause": ("categorical", 12)}), (150_000,) * 6)
+
+
+def test_sites_that_lack_a_conditioner_confirm_no_edge_given_it():
+    """The cause varies little at the two sites that hold it, so they predict a weak path."""
+
+    def generate_columns(rng, row_count, site_index):
+        cause = rng.normal(*((-0.7, 0.12) if site_index < 2 else (0.2, 0.6)), row_count)
+        columns = {name: draw_binary(rng, -2 + cause) for name in EFFECTS}
+        return columns | {"cause": cause} if site_index < 2 else columns
+
+    graph = assert_fork_is_recovered(Case(generate_columns, FORK), (200_000,) * 6).graph
+
+    tests = [edge.weakest_test for edge in graph.edges if "cause" in edge.weakest_test.key.given]
+    assert all(test.site_count == 2 for test in tests)
+
+
+def test_sites_that_merge_a_rare_level_give_no_edge():
+    def generate_columns(rng, row_count, site_index):
+        stages = rng.choice(4, row_count, p=[0.5, 0.3, 0.18, 0.02])
+        means = np.array([0, 0.2, 0.4, 2.5])[stages]
+        return {"cause": stages} | {name: add_noise(rng, means) for name in EFFECTS}
+
+    case = Case(generate_columns, FORK, {"cause": ("ordinal", 4)})
+
+    assert_fork_is_recovered(case, (600_000,) + (15_000,) * 12)
+
+
+def test_level_that_one_site_uses_separates_no_edge():
+    def generate_columns(rng, row_count, site_index):
+        treatments = rng.choice(3, row_count, p=[0.55, 0.45, 0] if site_index else [0.4, 0.3, 0.3])
+        return {"treatment": treatments, "crp": add_noise(rng, -0.8 * (treatments == 2))}
+
+    case = Case(generate_columns, "treatment>crp", {"treatment": ("categorical", 3)})
+
+    assert "missed" not in find_errors(case, search_case(case, (100_000,) * 3).graph)
+
+
+def test_cancellation_at_two_of_three_sites_separates_no_edge():
+    def generate_columns(rng, row_count, site_index):
+        a = rng.normal(size=row_count)
+        b = add_noise(rng, (0.3, 0.45, 0.35, 0.5, 0.7, 0.24, 0.26)[site_index] * a)
+        return {"a": a, "b": b} | ({"c": add_noise(rng, 0.5 * a + 0.5 * b)} if site_index > 3 else {})
+
+    case = Case(generate_columns, "a>b a>c b>c")
+
+    assert find_errors(case, search_case(case, (50_000,) * 7).graph).keys() <= {"unresolved"}
+
+
+def test_independent_causes_of_two_effects_are_not_adjacent():
+    """The two paths between the effects nearly cancel, so the sampled graphs reverse the edges."""
+
+    def generate_columns(rng, row_count, site_index):
+        a, b = rng.normal(size=row_count), draw_binary(rng, np.full(row_count, -0.2))
+        return {
+            "a": a,
+            "b": b,
+            "c": add_noise(rng, 0.38 * a + 0.94 * b),
+            "d": draw_binary(rng, -0.4 - 0.39 * a + 0.62 * b),
+            "e": np.digitize(0.39 * a + rng.logistic(size=row_count), [-0.5, 1, 2.5]),
+        }
+
+    case = Case(generate_columns, "a>c b>c a>d b>d a>e", {"e": ("ordinal", 4)})
+
+    assert "false" not in find_errors(case, search_case(case, (100_000,) * 3).graph)
