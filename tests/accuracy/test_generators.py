@@ -32,7 +32,6 @@ def list_marks(graph):
         "independent",
         "site_shifts",
         "sign_reversal",
-        "single_site_artefact",
         "fork_cauchy",
         pytest.param("fork_costs", marks=MARK_IMPRECISE),
         "fork_micro_scale",
@@ -43,6 +42,14 @@ def list_marks(graph):
 )
 def test_small_study_has_no_error(name):
     assert_no_error(CASES[name], search_case(CASES[name], SMALL).graph)
+
+
+def test_artefact_of_one_site_leaves_only_its_pairs_unresolved():
+    case = CASES["single_site_artefact"]
+
+    errors = find_errors(case, search_case(case, SMALL).graph)
+
+    assert errors == {"unresolved": ["x-y (no edge)", "y-z (no edge)"]}
 
 
 @pytest.mark.parametrize(

@@ -165,7 +165,7 @@ def test_mediator_that_is_too_sparse_to_release_is_published_as_hidden():
     ("row_counts", "changed_site_count", "shift"),
     [
         ((100_000,) * 4, 2, 0.6),
-        pytest.param((100_000,) * 4, 3, 0.6, marks=mark_open("most sites show the dependence")),
+        ((100_000,) * 4, 3, 0.6),
         pytest.param((400_000, 8_000, 8_000), 1, 0.3, marks=mark_open("no other site can contradict it")),
     ],
 )

@@ -162,6 +162,10 @@ def _attach_test(edge: Edge, summary: TestSummary, unadjusted: TestSummary) -> E
     flags = tuple(sorted({*edge.flags, *summary.flags}))
     is_weaker = (unadjusted.effect_lower or 0) < (summary.effect_lower or 0)
     is_weaker &= (unadjusted.effect or 0) < (summary.effect or 0)
-    if summary.verdict == "dependent" and unadjusted.verdict != "untestable" and is_weaker:
+    # Only an effect that no moment test can see, such as a season's, leaves an `adjacent` pair independent.
+    is_blind = (
+        unadjusted.verdict == "independent" and edge.status == "adjacent" and "required" not in edge.flags
+    )
+    if summary.verdict == "dependent" and unadjusted.verdict != "untestable" and is_weaker and not is_blind:
         return msgspec.structs.replace(edge, weakest_test=unadjusted, adjusted_test=summary.key, flags=flags)
     return msgspec.structs.replace(edge, weakest_test=summary, flags=flags)
