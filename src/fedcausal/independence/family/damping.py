@@ -142,8 +142,10 @@ def take_remaining_steps(pool: Pool, indices: Indices, differences: Floats) -> F
 
 
 @compile_shared_subroutine
-def measure_damping_bias(pool: Pool, indices: Indices, residual: Floats, differences: Floats) -> float:
-    """Return what the terms at `indices` still add to an efficient score, beyond its standard error.
+def measure_damping_bias(
+    pool: Pool, indices: Indices, residual: Floats, differences: Floats, error_count: float
+) -> float:
+    """Return what the terms at `indices` still add to an efficient score, beyond `error_count` errors.
 
     Many scores that are each within their noise can remain. An information entry's noise is in both factors.
     """
@@ -172,7 +174,7 @@ def measure_damping_bias(pool: Pool, indices: Indices, residual: Floats, differe
             product = sum_products(pool.information[term], residual) * score
             bias += (product - factors[term] * factors[term] * shared_noise) / pool.diagonal[term]
             variance += variances[index]
-    return max(abs(bias) - math.sqrt(variance), 0.0)
+    return max(abs(bias) - error_count * math.sqrt(variance), 0.0)
 
 
 @compile_shared_subroutine
