@@ -22,6 +22,7 @@ from fedcausal.transport.statements import decode_statement
 MIN_RECORD_COUNT = 10
 _REQUEST_TYPES: dict[tuple[str, str], Any] = {
     ("GET", messages.STUDY_PATH): None,
+    ("GET", messages.CONSENT_PATH): None,
     ("GET", messages.LEDGER_PATH): None,
     ("GET", messages.LEADER_PATH): None,
     ("GET", messages.HISTORY_PATH): None,
