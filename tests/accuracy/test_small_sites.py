@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from fedcausal.evidence.description.results import DescriptionRequest
+from fedcausal.evidence.description.summaries import describe_variables
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_harness import Case, build_study
 
@@ -30,3 +32,28 @@ def test_small_sites_do_not_shrink_the_strength_of_an_edge(sites):
     assert len(edges) == PAIR_COUNT
     tests = [edge.weakest_test for edge in edges]
     assert [test for test in tests if not test.effect_lower < np.sqrt(0.5) < test.effect_upper] == []
+
+
+def describe_sites(sites, **request):
+    description = describe_variables(sites.build_summary_roster(), sites, (), DescriptionRequest(**request))
+    return [item for item in description.summaries if item.variable != "female"]
+
+
+def test_quartiles_of_a_small_site_are_omitted_or_within_their_noise(sites):
+    summaries = [item for item in describe_sites(sites, by_site=True) if item.quartiles]
+
+    assert len(summaries) > 0.7 * len(ROW_COUNTS) * 2 * PAIR_COUNT
+    errors = [
+        (item.group, item.variable, estimate)
+        for item in summaries
+        for estimate, score in zip(item.quartiles, (-0.674, 0, 0.674), strict=True)
+        if abs(estimate.value - MEAN - DEVIATION * score) > max(10 * estimate.noise, DEVIATION / 2)
+    ]
+    assert errors == []
+
+
+def test_collapsed_quantiles_do_not_move_the_mean_of_a_group(sites):
+    means = [item.mean for item in describe_sites(sites, by="female")]
+
+    assert len(means) == 4 * PAIR_COUNT
+    assert [item for item in means if abs(item.value - MEAN) > min(3.5 * item.noise, 3 * DEVIATION)] == []

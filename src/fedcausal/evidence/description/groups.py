@@ -24,7 +24,7 @@ from fedcausal.effects.moments import Moments, MomentTable
 from fedcausal.effects.scales import CohortVariable, LevelScale, Scale, build_scale, select_cohorts
 from fedcausal.evidence.description.distributions import RANK_RESOLUTION, Floats, estimate_moments
 from fedcausal.evidence.description.results import Estimate, VariableSummary
-from fedcausal.independence.site_differences import RANK_NOISE_RATIO
+from fedcausal.independence.site_differences import RANK_NOISE_RATIO, SiteMarginal
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.features import MAX_BASIS_SIZE, build_feature_maps, scale_feature_map
@@ -92,7 +92,8 @@ class _GroupSummarizer:
             for index, feature_map in zip(
                 indices, build_feature_maps(marginals, item.marginal_answer, indices), strict=True
             ):
-                if len(feature_map.slots):
+                is_collapsed = SiteMarginal(item.site, marginals[index], item.count_noise).is_collapsed
+                if len(feature_map.slots) and not is_collapsed:
                     self._columns[marginals[index].variable.name][row] = CohortVariable(
                         marginals[index],
                         scale_feature_map(feature_map, answer["feature_scales"][index]),
@@ -105,7 +106,8 @@ class _GroupSummarizer:
         names = self._by, blank.variable
         indices = list(map(self._dictionary.get_index, names))
         feature_counts = self._table.feature_counts[:, indices]
-        if not len(rows := self._table.find_value_cohorts(indices)):
+        rows = self._table.find_value_cohorts(indices)
+        if not len(rows := rows[[self._columns[blank.variable][row] is not None for row in rows]]):
             return
         widths = feature_counts.max(axis=0).tolist()
         group_scale, scale = (

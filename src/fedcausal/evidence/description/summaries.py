@@ -94,7 +94,8 @@ def _summarize_cohorts(blank: VariableSummary, cohorts: Sequence[SiteMarginal]) 
         )
     else:
         count = _add_counts([cohort.marginal.observed_count for cohort in cohorts], cohorts)
-        quartiles = estimate_quartiles(cohorts)
+        located = [cohort for cohort in cohorts if not cohort.is_collapsed]
+        quartiles = estimate_quartiles(located) if located else ()
         if blank.type == "count":
             quartiles = tuple(replace(item, value=float(round(item.value))) for item in quartiles)
         blank = replace(blank, quartiles=quartiles)
