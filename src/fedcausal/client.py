@@ -2,7 +2,6 @@
 
 import datetime
 import html
-import io
 import os
 import secrets
 import time
@@ -10,6 +9,7 @@ import warnings
 import zipfile
 from collections.abc import Callable, Iterable, Sequence
 from concurrent import futures
+from contextlib import closing
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -45,7 +45,7 @@ from fedcausal.export.formats import export_graph
 from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError, UnavailableError
-from fedcausal.protocol.files import remove_output, write_output
+from fedcausal.protocol.files import open_download_file, remove_output, write_output
 from fedcausal.protocol.graph_document import GraphDocument, MethodName, TestKey, encode_graph
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
@@ -53,6 +53,7 @@ from fedcausal.protocol.study_names import check_study_name, get_selected_study
 from fedcausal.transport.background import run_in_background
 from fedcausal.transport.balanced_connection import BalancedConnection
 from fedcausal.transport.connection import STALE_HEADER, Connection, Credential, read_credential
+from fedcausal.transport.transfer import Transfer
 from fedcausal.transport.witness import open_witness
 from fedcausal.web import endpoints
 from fedcausal.web.effect_list import EffectList
@@ -464,10 +465,11 @@ class Client:
     def download_evidence(self, path: Path | str, search_id: str = api.LATEST) -> None:
         from fedcausal.evidence.bundle.archive import check_replacement
 
-        content = self._call_slow(api.GET_EVIDENCE_BUNDLE, None, search_id=search_id)
-        if Path(path).is_file():
-            check_replacement(Path(path), content)
-        write_output(Path(path), content)
+        with open_download_file(Path(path)) as content:
+            self._call_slow(api.GET_EVIDENCE_BUNDLE, None, Transfer(content), search_id=search_id)
+            if Path(path).is_file():
+                check_replacement(Path(path), content)
+            write_output(Path(path), content)
 
     def download_report(self, path: Path | str, search_id: str = api.LATEST) -> None:
         content = self._call_slow(endpoints.GET_REPORT, None, search_id=search_id)
@@ -501,27 +503,38 @@ class Client:
             write_output(Path(output_directory, "graph.json"), encode_graph(graph.document))
             on_progress("wrote graph.json")
         on_progress("waiting for the explanations, the evidence and the report")
+        bundle_path = Path(output_directory, "evidence.zip")
         download = partial(self._call_slow, request=None, search_id=graph.search_id)
-        evidence_response = run_in_background(partial(download, api.GET_EVIDENCE_BUNDLE))
-        # A small graph is faster in turn, because the replica then needs no second worker.
-        futures.wait([evidence_response], _SEQUENTIAL_DOWNLOAD_TIMEOUT)
-        if evidence_response.done():
+        with (
+            open_download_file(bundle_path) as evidence,
+            closing(Transfer(evidence)) as evidence_transfer,
+            closing(Transfer()) as report_transfer,
+        ):
+            evidence_response = run_in_background(
+                partial(download, api.GET_EVIDENCE_BUNDLE, transfer=evidence_transfer)
+            )
+            # A small graph is faster in turn, because the replica then needs no second worker.
+            futures.wait([evidence_response], _SEQUENTIAL_DOWNLOAD_TIMEOUT)
+            if evidence_response.done():
+                evidence_response.result()
+            report_response = run_in_background(
+                partial(download, endpoints.GET_REPORT, transfer=report_transfer)
+            )
             evidence_response.result()
-        report_response = run_in_background(partial(download, endpoints.GET_REPORT))
-        evidence = evidence_response.result()
-        on_progress(f"received evidence.zip ({len(evidence) / 1e6:.1f} MB)")
-        report = report_response.result()
-        on_progress(f"received report.html ({len(report) / 1e6:.1f} MB)")
-        check_replacement(Path(output_directory, "evidence.zip"), evidence)
-        # The bundle's copy, which conceals the same sites even if a steward's consent has just changed.
-        with zipfile.ZipFile(io.BytesIO(evidence)) as bundle:
-            contents = {"graph.json": bundle.read("graph.json"), "report.html": report}
-        # An earlier bundle holds its graph, and is replaced in one step, so nothing is lost before that.
-        for name in contents:
-            remove_output(Path(output_directory, name))
-        for name, content in {"evidence.zip": evidence, **contents}.items():
+            on_progress(f"received evidence.zip ({evidence.tell() / 1e6:.1f} MB)")
+            report = report_response.result()
+            on_progress(f"received report.html ({len(report) / 1e6:.1f} MB)")
+            check_replacement(bundle_path, evidence)
+            # The bundle's copy, which conceals the same sites even if a steward's consent has just changed.
+            with zipfile.ZipFile(evidence) as bundle:
+                contents = {"graph.json": bundle.read("graph.json"), "report.html": report}
+            # An earlier bundle holds its graph, and is replaced in one step, so nothing is lost before that.
+            for name in contents:
+                remove_output(Path(output_directory, name))
+            write_output(bundle_path, evidence)
+        for name, content in contents.items():
             write_output(Path(output_directory, name), content)
-        verifier_files.remove_other_verifier(bundle_path := Path(output_directory, "evidence.zip"))
+        verifier_files.remove_other_verifier(bundle_path)
         if with_verifier:
             if not verifier_files.read_verifier_digests(bundle_path):
                 raise NotFoundError(
@@ -551,34 +564,48 @@ class Client:
         return cast(ResponseT, content)
 
     def _call_slow(
-        self, endpoint: api.Endpoint[RequestT, ResponseT], request: RequestT | None, **path: str
+        self,
+        endpoint: api.Endpoint[RequestT, ResponseT],
+        request: RequestT | None,
+        transfer: Transfer | None = None,
+        **path: str,
     ) -> ResponseT:
-        """Probe the replica while it computes. If it fails or is slow, send the request to another too.
+        """Probe the replica while it computes. If it fails or is slow, move the request to another.
 
-        The first outcome counts, so a repeated request does not extend the timeout of an earlier one.
+        A response that is arriving is never interrupted. The pause between two moves doubles.
         """
-        connection, slow_ids = self._connection, set()
-        is_whole_graph = endpoint.path in (endpoints.GET_REPORT.path, endpoints.GET_STABILITY.path)
+        connection, slow_ids, transfer = self._connection, set[str](), transfer or Transfer()
         # A bundle waits for the explanations.
-        is_bundle = endpoint.path == api.GET_EVIDENCE_BUNDLE.path
-        timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph or is_bundle else _COMPUTE_TIMEOUT
-        send_request = partial(endpoint.call, connection, request, timeout, **path)
-        route, started_at = connection.route, time.monotonic()
+        is_whole_graph = endpoint in (endpoints.GET_REPORT, endpoints.GET_STABILITY, api.GET_EVIDENCE_BUNDLE)
+        timeout = _WHOLE_GRAPH_TIMEOUT if is_whole_graph else _COMPUTE_TIMEOUT
+        started_at = move_at = time.monotonic()
         resend_at = started_at + _RESEND_DELAY
-        responses = [run_in_background(send_request)]
-        while not (done := futures.wait(responses, _PROBE_INTERVAL, futures.FIRST_COMPLETED).done):
-            health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
-            # A replica with a hung disk answers the probe, but not the request.
-            if health.replica_id in health.slow_replicas and health.replica_id not in slow_ids:
-                slow_ids.add(health.replica_id)
-                connection.switch_replica()
-            # Without a quorum a copy would fail, although the accepted request can still succeed.
-            if is_due := is_whole_graph and health.has_quorum and time.monotonic() >= resend_at:
-                resend_at = 2 * time.monotonic() - started_at
-            if (is_due or route is not connection.route) and not any(item.done() for item in responses):
-                route = connection.route
-                responses.append(run_in_background(send_request))
-        return min(done, key=lambda response: response.exception() is not None).result()
+        with closing(transfer):
+            response = run_in_background(
+                partial(endpoint.send_request, connection, request, timeout, "", transfer, **path)
+            )
+            while not futures.wait([response], _PROBE_INTERVAL).done:
+                if (attempt := transfer.attempt).is_receiving:
+                    resend_at = max(resend_at, time.monotonic() + _RESEND_DELAY)
+                    continue
+                try:
+                    health = api.GET_HEALTH.call(connection, None, _PROBE_TIMEOUT)
+                except UnavailableError:
+                    if response.done() or transfer.attempt.is_receiving:
+                        continue
+                    raise
+                # A replica with a hung disk answers the probe, but not the request.
+                if health.replica_id in set(health.slow_replicas) - slow_ids:
+                    slow_ids.add(health.replica_id)
+                    connection.switch_replica()
+                now, has_moved = time.monotonic(), attempt.route is not connection.route
+                is_due = (has_moved and now >= move_at) or (is_whole_graph and now >= resend_at)
+                # Without a quorum a new attempt would fail, although the accepted one can still succeed.
+                if is_due and health.has_quorum and not attempt.is_receiving:
+                    move_at = 2 * now - started_at
+                    resend_at = max(resend_at, move_at)
+                    attempt.restart()
+            return endpoint.decode_response(response.result())
 
 
 def build_test_key(x: str, y: str, given: Iterable[str] = (), method: MethodName = "moment") -> TestKey:

@@ -15,6 +15,7 @@ from fedcausal.protocol.errors import NotFoundError, UnavailableError
 from fedcausal.replication.driver import Driver
 from fedcausal.transport import balanced_connection
 from fedcausal.transport.background import run_in_background
+from fedcausal.web import endpoints
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
 from tests.support.commands import run_command
@@ -115,6 +116,9 @@ def test_accepted_slow_call_outlasts_a_loss_of_the_quorum(cluster, tmp_path, mon
         if operation.endpoint is api.GET_HEALTH:
             probes.append(request)
             return replace(await call_handler(operation, context, request), has_quorum=False)
+        # The replicas probe each other meanwhile.
+        if operation.endpoint is not endpoints.GET_REPORT:
+            return await call_handler(operation, context, request)
         requests.append(request)
         if len(requests) > 1:
             raise UnavailableError("no quorum")
@@ -144,3 +148,24 @@ def test_search_list_warns_only_if_its_list_is_stale(cluster, monkeypatch, faile
     )
     is_stale = failed_round_count == 2
     assert (not result.decode_json(), "quorum" in result.stderr) == (is_stale, is_stale)
+
+
+def test_slow_call_has_one_request_in_flight_while_its_route_changes(cluster, monkeypatch):
+    call_handler, requests = routing._call_handler, []
+
+    async def change_route(operation, context, request):
+        if operation.endpoint is endpoints.GET_STABILITY:
+            requests.append(request)
+            if len(requests) < 4:
+                client._connection.switch_replica()
+                while (await request.receive())["type"] != "http.disconnect":
+                    pass
+                closed_requests.append(request)
+        return await call_handler(operation, context, request)
+
+    closed_requests = []
+    monkeypatch.setattr(routing, "_call_handler", change_route)
+    monkeypatch.setattr(client_module, "_PROBE_INTERVAL", 0.1)
+    with Client(cluster.analyst.credential) as client:
+        assert isinstance(run_in_background(client.get_stability).exception(timeout=60), NotFoundError)
+        wait_until(lambda: len(closed_requests) == 3)

@@ -10,6 +10,7 @@ import httpx
 import pytest
 
 from fedcausal.api import endpoints as api
+from fedcausal.client import Client
 from fedcausal.coordinator import server
 from fedcausal.coordinator.storage import bundle_files, free_space
 from fedcausal.coordinator.workers import messages
@@ -144,3 +145,21 @@ def test_connection_whose_client_stops_reading_is_closed(monkeypatch):
         # The socket's own timeout has another message.
         with pytest.raises(OSError, match="Connection timed out"):
             connection.sendall(bytes(64 << 20))
+
+
+def test_client_resumes_an_interrupted_download(cluster, search_id, monkeypatch, tmp_path):
+    expected, offsets = get_bundle(cluster, search_id).content, []
+    read_chunk = bundle_files.BundleFile.read_chunk
+
+    async def fail_third_chunk(file, start, stop):
+        offsets.append(start)
+        if len(offsets) == 3:
+            raise UnavailableError("the leader failed")
+        return await read_chunk(file, start, stop)
+
+    monkeypatch.setattr(bundle_files, "_CHUNK_BYTES", len(expected) // 4)
+    monkeypatch.setattr(bundle_files.BundleFile, "read_chunk", fail_third_chunk)
+    with Client(cluster.analyst.credential) as client:
+        client.download_evidence(path := tmp_path / "evidence.zip", search_id)
+    assert path.read_bytes() == expected and list(tmp_path.iterdir()) == [path]
+    assert offsets.count(0) == 1

@@ -3,13 +3,16 @@
 import contextlib
 import gzip
 import http.server
+import io
+import select
 import ssl
 import threading
 import time
 
 import pytest
 
-from fedcausal.transport import balanced_connection, connection
+from fedcausal.protocol.errors import UnavailableError
+from fedcausal.transport import balanced_connection, connection, transfer
 from fedcausal.transport.balanced_connection import BalancedConnection
 from fedcausal.transport.connection import Credential
 from fedcausal.transport.credentials import create_authority, issue_replica_certificate
@@ -23,14 +26,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         server = self.server
         server.requests.append((self.path, self.headers))
+        server.sockets[self.path] = self.connection
         server.is_running.wait()
         status, headers, body = server.respond() if self.path == "/path" else (200, {}, HEALTH)
         with contextlib.suppress(OSError):
             self.send_response(status)
-            for name, value in (*headers.items(), ("Content-Length", len(body))):
+            length = {"Content-Length": len(body)} if isinstance(body, bytes) else {}
+            for name, value in (length | headers).items():
                 self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(body)
+            self.wfile.writelines([body] if isinstance(body, bytes) else body)
 
     do_PUT = do_GET
 
@@ -47,7 +52,7 @@ def servers(tmp_path):
         ]
         for index, server in enumerate(started):
             server.socket = context.wrap_socket(server.socket, server_side=True)
-            server.requests, server.is_running = [], threading.Event()
+            server.requests, server.sockets, server.is_running = [], {}, threading.Event()
             server.respond = lambda index=index: (200, {}, b"%d" % index)
             server.is_running.set()
             threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
@@ -130,3 +135,61 @@ def test_compressed_response_is_decoded_and_a_corrupt_one_fails_over(servers, us
     servers[0].respond = lambda: (200, {"Content-Encoding": "gzip"}, b"corrupt")
     servers[1].respond = lambda: (200, {"Content-Encoding": "gzip"}, gzip.compress(b"result"))
     assert send_request(user) == b"result"
+
+
+def test_response_that_is_arriving_is_kept_although_its_replica_ignores_probes(servers, user, monkeypatch):
+    monkeypatch.setattr(transfer, "_MAX_RECEIVE_GAP", 3600)
+
+    def generate_chunks():
+        servers[0].is_running.clear()
+        yield b"first"
+        # Twice the time after which a request leaves a silent replica.
+        time.sleep(2)
+        yield b"last"
+
+    servers[0].respond = lambda: (200, {"Content-Length": 9}, generate_chunks())
+    assert send_request(user) == b"firstlast"
+
+
+def test_abandoned_attempt_is_closed(servers, user):
+    servers[0].is_running.clear()
+    assert send_request(user) != b"0"
+    # The socket becomes readable at the end of its stream.
+    assert select.select([servers[0].sockets["/path"]], [], [], 60)[0]
+
+
+def download_file(user):
+    user.send_request("GET", "/path", transfer=transfer.Transfer(output := io.BytesIO()))
+    return output.getvalue()
+
+
+@pytest.mark.parametrize(
+    ("status", "headers", "body", "expected"),
+    [
+        (206, {"Content-Range": "bytes 4-7/8"}, b"efgh", b"abcdefgh"),
+        (206, {"Content-Range": "bytes 2-7/8"}, b"CDefgh", b"abCDefgh"),
+        (200, {}, b"new", b"new"),
+        (206, {"Content-Range": "bytes 5-7/8"}, b"fgh", b"2"),
+    ],
+    ids=["resumed", "earlier start", "other bytes", "gap"],
+)
+def test_interrupted_download_continues_on_another_replica(servers, user, status, headers, body, expected):
+    servers[0].respond = lambda: (200, {"Content-Length": 8, "ETag": '"tag"'}, b"abcd")
+    servers[1].respond = lambda: (status, headers, body)
+    assert download_file(user) == expected
+    [sent] = [headers for path, headers in servers[1].requests if path == "/path"]
+    assert (sent["Range"], sent["If-Range"]) == ("bytes=4-", '"tag"')
+
+
+def test_download_outlasts_the_retry_timeout_only_while_it_waits_for_a_slot(servers, user, monkeypatch):
+    delays, user._retry_timeout = [], 0
+    monkeypatch.setattr(
+        connection, "time", type("Clock", (), {"monotonic": time.monotonic, "sleep": delays.append})
+    )
+    for server in servers:
+        server.respond = lambda: (200, {}, b"result") if len(delays) > 4 else (503, {"Retry-After": "9"}, b"")
+    assert download_file(user) == b"result"
+    for server in servers:
+        server.respond = lambda: (200, {"Content-Length": 8}, b"abcd")
+    with pytest.raises(UnavailableError):
+        download_file(user)

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
     import httpx
 
     from fedcausal.transport.connection import Connection
+    from fedcausal.transport.transfer import Transfer
 
 # The name of an identity, replica, search or schedule. It is used in paths and as a file name.
 Name = Annotated[str, Meta(pattern=r"^(?![.\s])(?![\s\S]*[\x00-\x1f\x7f/\\]).+$", max_length=100)]
@@ -376,7 +377,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
         self, connection: "Connection", request: RequestT | None = None, timeout: float = 30.0, **path: str
     ) -> ResponseT:
         """Send the request, with the path parameters in `path`, and decode the response."""
-        return self.decode_response(self.send_request(connection, request, timeout, "", **path))
+        return self.decode_response(self.send_request(connection, request, timeout, "", None, **path))
 
     def send_request(
         self,
@@ -384,6 +385,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
         request: RequestT | None,
         timeout: float,
         entity_tag: str = "",
+        transfer: "Transfer | None" = None,
         **path: str,
     ) -> "httpx.Response":
         segments = {key: quote(check_name(value), safe="") for key, value in path.items()}
@@ -395,6 +397,7 @@ class Endpoint(Generic[RequestT, ResponseT]):
             params=msgspec.to_builtins(request) if is_query else None,
             response_timeout=timeout,
             entity_tag=entity_tag,
+            transfer=transfer,
         )
 
     def decode_response(self, response: "httpx.Response") -> ResponseT:

@@ -26,6 +26,7 @@ from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.files import create_directory, write_atomically
 from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.transport.connection import Connection
+from fedcausal.transport.transfer import Transfer
 
 _PAGE_SIZE = 1000
 _EXPORT_TIMEOUT = 600.0
@@ -114,10 +115,12 @@ def _count_bundled_tests(bundle_path: Path, roster_version: str) -> int:
 def _copy_search(connection: Connection, search_id: str, directory: Path) -> None:
     """Raise InputError, and change nothing in `directory`, unless it can hold all the search's evidence."""
     create_directory(directory.parent)
-    content = api.GET_EVIDENCE_BUNDLE.call(connection, timeout=_EXPORT_TIMEOUT, search_id=search_id)
     with tempfile.TemporaryDirectory(dir=directory.parent, prefix=".download-") as download_directory:
         download_path, bundle_path = Path(download_directory, _BUNDLE_NAME), directory / _BUNDLE_NAME
-        download_path.write_bytes(content)
+        with download_path.open("wb") as file:
+            api.GET_EVIDENCE_BUNDLE.send_request(
+                connection, None, _EXPORT_TIMEOUT, transfer=Transfer(file), search_id=search_id
+            )
         with BundleReader(download_path) as bundle:
             graph = bundle.read_graph()
             # The copies may differ in which sites they conceal.
@@ -130,11 +133,12 @@ def _copy_search(connection: Connection, search_id: str, directory: Path) -> Non
             raise InputError(f"{directory} holds another graph; archive the search to another directory")
         sites = {site.name: site for site in api.LIST_SITES.call(connection)}
         if _should_keep_bundle(bundle_path, download_path):
-            content = bundle_path.read_bytes()
+            source_path = bundle_path
         else:
-            _check_bundle(download_path, sites)
-    create_directory(directory)
-    write_atomically(bundle_path, content)
+            _check_bundle(source_path := download_path, sites)
+        create_directory(directory)
+        with source_path.open("rb") as source:
+            write_atomically(bundle_path, source)
     with BundleReader(bundle_path) as bundle:
         write_atomically(directory / GRAPH_NAME, bundle.read_member(GRAPH_NAME))
     save_verifier(

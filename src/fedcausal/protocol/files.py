@@ -2,9 +2,12 @@
 
 import errno
 import os
+import shutil
 import tempfile
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 from fedcausal.protocol.errors import InputError
 
@@ -28,12 +31,16 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(parent)
 
 
-def write_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
+def write_atomically(path: Path, content: bytes | IO[bytes], mode: int = 0o644) -> None:
     """After a crash, `path` holds either its previous content or all of `content`."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     try:
         with open(descriptor, "wb") as file:
-            file.write(content)
+            if isinstance(content, bytes | bytearray | memoryview):
+                file.write(content)
+            else:
+                content.seek(0)
+                shutil.copyfileobj(content, file)
             file.flush()
             os.fchmod(descriptor, mode)
             os.fsync(descriptor)
@@ -57,7 +64,18 @@ def remove_output(path: Path) -> None:
         raise InputError(f"cannot write {path}: {error}") from error
 
 
-def write_output(path: Path, content: bytes) -> None:
+@contextmanager
+def open_download_file(path: Path) -> Iterator[IO[bytes]]:
+    """Yield a file on the volume of `path`. It has no name, so even a killed process leaves nothing."""
+    try:
+        create_directory(path.parent)
+        with tempfile.TemporaryFile(dir=path.parent) as file:
+            yield file
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error}") from error
+
+
+def write_output(path: Path, content: bytes | IO[bytes]) -> None:
     try:
         create_directory(path.parent)
         write_atomically(path, content)

@@ -26,6 +26,9 @@ _MAX_PROBE_INTERVAL = 1.6
 # another replica responded to a later probe. A slow link delays both probes, and so ends no request.
 _PROBE_HEAD_START = 0.3
 _PROBE_GRACE_PERIOD = 0.2
+# The grace period grows fourfold with each replica that a request leaves, so that it settles on one when all
+# links are full. The maximum is below the timeout of a probe's handshake.
+_MAX_PROBE_GRACE_PERIOD = 2.0
 # Seconds between the attempts to return to the first replica, so that a restarted one gets its users back.
 _RETURN_INTERVAL = 30.0
 
@@ -36,7 +39,7 @@ def shuffle_urls(urls: Sequence[str]) -> tuple[str, ...]:
 
 
 class BalancedConnection(Connection):
-    """An abandoned attempt is like one that has timed out: it ends in its own thread, and is not repeated."""
+    """An attempt is kept while it receives bytes, and closed when it is abandoned."""
 
     def __init__(
         self, credential: Credential, retry_timeout: float, witness: Witness | None, study_name: str
@@ -70,11 +73,21 @@ class BalancedConnection(Connection):
         interval = _FIRST_PROBE_DELAY
         while not futures.wait([attempt], interval).done:
             interval = min(2 * interval, _MAX_PROBE_INTERVAL)
-            if self._is_silent(route.url, attempt):
+            if request.attempt.is_receiving:
+                continue
+            probed_at, factor = time.monotonic(), 4 ** min(request.transfer.abandoned_count, 4)
+            grace_period = min(factor * _PROBE_GRACE_PERIOD, _MAX_PROBE_GRACE_PERIOD)
+            # A download delays the probe of its replica, but also shows that the replica is running.
+            if (
+                self._is_silent(route.url, attempt, grace_period)
+                and self._receive_times.get(route.url, -math.inf) < probed_at
+            ):
+                request.transfer.abandoned_count += 1
+                request.attempt.abort()
                 raise httpx.ReadTimeout("it does not respond to a probe, while another replica does")
         return attempt.result()
 
-    def _is_silent(self, url: str, attempt: futures.Future[httpx.Response]) -> bool:
+    def _is_silent(self, url: str, attempt: futures.Future[httpx.Response], grace_period: float) -> bool:
         """Return False as soon as the attempt or the probe of `url` ends."""
         signals: set[futures.Future[Any]] = {attempt, run_in_background(partial(self._send_probe, url))}
         if futures.wait(signals, _PROBE_HEAD_START, futures.FIRST_COMPLETED).done:
@@ -86,7 +99,7 @@ class BalancedConnection(Connection):
             if done & signals:
                 return False
             if any(probe.result() for probe in done):
-                return not futures.wait(signals, _PROBE_GRACE_PERIOD, futures.FIRST_COMPLETED).done
+                return not futures.wait(signals, grace_period, futures.FIRST_COMPLETED).done
             references -= done
         return False
 

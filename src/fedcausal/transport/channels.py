@@ -5,10 +5,12 @@ at most one connection, whose last TLS handshake names the recipient of every re
 """
 
 import os
+import socket
 import ssl
 import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 import httpx
@@ -16,6 +18,7 @@ import httpx
 from fedcausal.protocol.errors import InputError
 from fedcausal.transport.credentials import get_replica_name
 from fedcausal.transport.tokens import build_authorization
+from fedcausal.transport.transfer import Attempt
 
 # Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
 _KEEP_ALIVE_TIMEOUT = 25.0
@@ -25,6 +28,9 @@ _PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 class Channel:
     """Used by one thread at a time."""
+
+    # Of the last TLS handshake.
+    _socket: socket.socket
 
     def __init__(self, url: str, context: ssl.SSLContext, token: str) -> None:
         self.url = url
@@ -48,19 +54,25 @@ class Channel:
     def close(self) -> None:
         self._client.close()
 
+    @contextmanager
     def stream_response(
-        self, method: str, path: str, **options: Any
-    ) -> AbstractContextManager[httpx.Response]:
-        return self._client.stream(
-            method, self.url + path, extensions={"trace": self._handle_event}, **options
-        )
+        self, attempt: Attempt, method: str, path: str, **options: Any
+    ) -> Iterator[httpx.Response]:
+        extensions = {"trace": partial(self._handle_event, attempt)}
+        try:
+            with self._client.stream(method, self.url + path, extensions=extensions, **options) as response:
+                yield response
+        finally:
+            attempt.detach_socket()
 
-    def _handle_event(self, name: str, arguments: dict[str, Any]) -> None:
+    def _handle_event(self, attempt: Attempt, name: str, arguments: dict[str, Any]) -> None:
         if name.endswith(".start_tls.complete"):
             # With an HTTPS proxy, the replica's handshake is the later one.
             self._peer_certificate = arguments["return_value"].get_extra_info("ssl_object").getpeercert(True)
+            self._socket = arguments["return_value"].get_extra_info("socket")
             self._authorization = ""
         elif name == "http11.send_request_headers.started" and arguments["request"].method != b"CONNECT":
+            attempt.attach_socket(self._socket)
             self._authorization = self._authorization or build_authorization(
                 self._token, get_replica_name(ssl.DER_cert_to_PEM_cert(self._peer_certificate))
             )

@@ -26,6 +26,7 @@ from fedcausal.protocol.roles import Role
 from fedcausal.protocol.study_names import STUDY_HEADER, get_selected_study
 from fedcausal.transport.channels import ChannelPool, describe_proxy_variables
 from fedcausal.transport.credentials import create_client_context
+from fedcausal.transport.transfer import Attempt, Transfer
 from fedcausal.transport.witness import (
     POSITION_HEADER,
     REPORT_REQUIRED_STATUS,
@@ -101,6 +102,9 @@ class Request:
     position: str = ""
     # The ETag of a response that the caller has.
     entity_tag: str = ""
+    # Shared by all its attempts.
+    transfer: Transfer = field(default_factory=Transfer)
+    attempt: Attempt = field(default_factory=Attempt)
 
 
 @dataclass(frozen=True, eq=False)
@@ -136,6 +140,8 @@ class Connection:
         self._condition = threading.Condition()
         # By base URL: when an attempt got no response, unless a later one did. Guarded by `_condition`.
         self._failure_times: dict[str, float] = {}
+        # By base URL: when bytes of any response last arrived.
+        self._receive_times: dict[str, float] = {}
         context = create_client_context(
             credential.authority_pem, credential.generation, credential.removed_replicas
         )
@@ -164,16 +170,27 @@ class Connection:
         response_timeout: float = 10.0,
         should_retry: bool = True,
         entity_tag: str = "",
+        transfer: Transfer | None = None,
     ) -> httpx.Response:
         """Return a 2xx response, a 409 (a lost compare-and-swap), or a 304 for `entity_tag`, or raise.
 
         A response from a replica without a quorum is returned only after the others have been tried.
         Without `should_retry`, the request is repeated only once, at the leader that a follower names.
+        With a `transfer`, the retry timeout starts at the first failure since the last progress.
         """
+        started_at = time.monotonic()
+        deadline = math.inf if transfer else started_at + self._retry_timeout
+        transfer = transfer or Transfer()
         request = Request(
-            method, path, response_timeout, content, content_type, params, entity_tag=entity_tag
+            method,
+            path,
+            response_timeout,
+            content,
+            content_type,
+            params,
+            entity_tag=entity_tag,
+            transfer=transfer,
         )
-        deadline = time.monotonic() + self._retry_timeout
         attempt_count = resend_count = 0
         failed_urls: set[str] = set()
         stale_response, last_refusal = None, ""
@@ -185,10 +202,15 @@ class Connection:
                 time.sleep(max(0.0, retry_times.pop(route.url) - time.monotonic()))
             # A report presents no position, so it is never answered with a demand for another.
             position = "" if path == REPORT_PATH else self.witness.read_position()
+            byte_count, attempt = transfer.max_byte_count, transfer.start_attempt(route)
             try:
-                response = self._send_attempt(route, replace(request, position=position))
+                response = self._send_attempt(route, replace(request, position=position, attempt=attempt))
             # A malformed host name or port of a proxy shows only when it is resolved.
             except (httpx.TransportError, httpx.DecodingError, UnicodeError, OverflowError) as error:
+                if attempt.is_restarted or transfer.max_byte_count > byte_count:
+                    deadline = math.inf
+                if attempt.is_restarted:
+                    continue
                 with self._condition:
                     self._failure_times[route.url] = time.monotonic()
                 cause = f"{type(error).__name__}: {error}"
@@ -210,6 +232,9 @@ class Connection:
                 if retry_delay := _get_retry_delay(response):
                     # The refused clients must not all return at the same time.
                     retry_times[route.url] = time.monotonic() + retry_delay * random.uniform(1.0, 1.5)
+                    # A download waits for others to end as long as it would wait for its response.
+                    if transfer.output and time.monotonic() < started_at + response_timeout:
+                        deadline = time.monotonic() + max(self._retry_timeout, 2 * retry_delay)
                 elif (needs_report or RETRY_HEADER in response.headers) and resend_count < _MAX_RESEND_COUNT:
                     resend_count += 1
                     continue
@@ -217,6 +242,8 @@ class Connection:
                 # A replica that is down must not hide why another one refuses the request.
                 last_refusal = f"; before that, {route.url} responded: {cause}"
             attempt_count += 1
+            if math.isinf(deadline):
+                deadline = time.monotonic() + self._retry_timeout
             round_count, attempt_index = divmod(attempt_count, len(self.credential.urls))
             failure = UnavailableError(f"no replica served {method} {path}; last tried {route.url}: {cause}")
             if stale_response is not None and round_count:
@@ -270,7 +297,9 @@ class Connection:
             headers[STUDY_HEADER] = self.study_name
         if request.entity_tag:
             headers["If-None-Match"] = request.entity_tag
-        if not self._has_size_limit:
+        if request.transfer.output:
+            headers |= request.transfer.build_range_headers()
+        elif not self._has_size_limit:
             headers["Accept-Encoding"] = "gzip"
         if request.position:
             headers[POSITION_HEADER] = request.position
@@ -281,6 +310,7 @@ class Connection:
         with (
             self._channels.hold_channel(route.url) as channel,
             channel.stream_response(
+                request.attempt,
                 request.method,
                 request.path,
                 content=request.content,
@@ -289,7 +319,7 @@ class Connection:
                 timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
             ) as stream,
         ):
-            return self._read_response(stream)
+            return self._read_response(route, request, stream)
 
     def _list_unreachable_urls(self) -> list[str]:
         with self._condition:
@@ -297,13 +327,20 @@ class Connection:
             self._failure_times = {url: at for url, at in self._failure_times.items() if at > cutoff}
             return list(self._failure_times)
 
-    def _read_response(self, stream: httpx.Response) -> httpx.Response:
+    def _read_response(self, route: Route, request: Request, stream: httpx.Response) -> httpx.Response:
         """With a size limit nothing is decompressed, since a small body could expand without bound."""
-        chunks = []
+        chunks, attempt, transfer = [], request.attempt, request.transfer
+        if is_download := bool(transfer.output) and stream.is_success:
+            transfer.start_body(attempt, stream)
+        self._receive_times[route.url] = time.monotonic()
         for chunk in stream.iter_raw() if self._has_size_limit else stream.iter_bytes():
             if stream.num_bytes_downloaded > self._max_response_size:
                 raise httpx.ReadError(f"the response is larger than {self._max_response_size} bytes")
-            chunks.append(chunk)
+            attempt.received_at = self._receive_times[route.url] = time.monotonic()
+            if is_download:
+                transfer.write_chunk(attempt, chunk)
+            else:
+                chunks.append(chunk)
         stream.headers.pop("Content-Encoding", None)
         return httpx.Response(stream.status_code, headers=stream.headers, content=b"".join(chunks))
 

@@ -1,6 +1,5 @@
 """evidence.zip: everything that a graph was computed from. docs/evidence.md describes the layout."""
 
-import io
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
@@ -292,14 +291,14 @@ class BundleReader:
             raise InputError(f"{name} in {self._path} is malformed: {error}") from error
 
 
-def check_replacement(path: Path, content: bytes) -> None:
+def check_replacement(path: Path, content: IO[bytes]) -> None:
     """Raise InputError if `path` has answers that the bundle `content`, of the same roster, withholds."""
     try:
         with BundleReader(path) as bundle:
             existing = bundle.manifest
     except InputError:
         return
-    with zipfile.ZipFile(io.BytesIO(content)) as archive:
+    with zipfile.ZipFile(content) as archive:
         manifest = msgspec.json.decode(archive.read(MANIFEST_NAME), type=Manifest)
     sites = sorted({*manifest.withheld_sites} - {*existing.withheld_sites})
     if sites and manifest.roster_version == existing.roster_version:

@@ -68,7 +68,7 @@ class LeaderConnection(Connection):
             self._send_attempt(self._route, request)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
-        """A blocking socket call cannot be interrupted, so an abandoned attempt ends in its own thread."""
+        """An abandoned attempt is closed. One that is still connecting ends in its own thread."""
         if not self._attempt_slots.acquire(blocking=False):
             raise httpx.PoolTimeout(f"{_MAX_ATTEMPT_COUNT} earlier requests have not ended")
         outcome: Future[httpx.Response] = Future()
@@ -92,6 +92,7 @@ class LeaderConnection(Connection):
             threading.Thread(target=run_attempt, daemon=True).start()
             self._condition.wait_for(lambda: outcome.done() or is_superseded())
         if not outcome.done():
+            request.attempt.abort()
             raise httpx.ReadError("another replica was elected leader")
         return outcome.result()
 
