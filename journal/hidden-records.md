@@ -18,3 +18,21 @@ A level with under about 400 records at a site is suppressed, and its records ge
 | A symmetric allowance for unmasked missing values | With 450 exposed patients it exceeds the estimate, so a strong effect would lose its sign. Rejected: average values only shrink an effect, so **only the outer bound moves** |
 
 The first guess about the missing values was incomplete. Most sites of such a study do have a mask, and the slope is still too small, because the change of the exposure's variance is within each cohort's noise. Pooling that change corrects the estimate itself.
+
+## Measurements
+
+The design was checked on seeds 1 to 24, and measured once on seeds 5001 to 5040. A margin is half the interval's width, of the logarithm for a ratio. Each pair of figures is 0.10.0, then this design. The refusals are the same in both.
+
+| Hidden records | Source | Intervals | Refused | Cover the pooled estimate | Median margin |
+|---|---|---|---|---|---|
+| Rare binary confounder | Fit | 36 | 4 | 33, 36 | 0.216, 0.203 |
+| Rare level of a confounder | Fit | 40 | 0 | 30, 40 | 0.031, 0.026 |
+| Rare level of the exposure | Fit | 40 | 0 | 37, 39 | 0.063, 0.078 |
+| Missing outcomes or exposures | Fit | 80 | 0 | 80, 80 | Unchanged |
+| Rare binary confounder | Free | 2 | 38 | 1, 2 | 0.144, one unbounded |
+| Rare level of a confounder | Free | 8 | 32 | 3, 8 | 0.046, 0.149 |
+| Rare level of the exposure | Free | 40 | 0 | 32, 40 | 0.053, 0.082 |
+| Missing outcomes | Free | 40 | 0 | 37, 40 | 0.029, 0.034 |
+| Missing exposures | Free | 40 | 0 | 40, 40 | 0.038, 0.039 |
+
+In all, 89.9% and 99.7% of 326 intervals cover. The generator is the one that the design was checked on, and it has no thresholds and no events on day 0.

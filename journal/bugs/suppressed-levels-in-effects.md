@@ -8,6 +8,6 @@ Found by an independent test, by a model (`rare_confounder_is_not_adjusted.py`, 
 
 **Fix.** Each cohort of a fit filters every level that it has not released, of every discrete regressor (`list_level_filters`). A cohort without the reference level takes no part. The free sources add the worst case of the uncounted records to the interval (`effects/hidden_records.py`). `FIT_CODE_VERSION` is 4. See [hidden-records](../hidden-records.md).
 
-**Cost.** A filter on a regressor with over two levels halves the precision that the noise floor allows. Free intervals with such a variable are about twice as wide, or more.
+**Cost.** A filter on a regressor with over two levels halves the precision that the noise floor allows. Free intervals with such a variable are 1.5 to 3 times as wide, or unbounded.
 
 **Test.** `tests/effects/test_hidden_records.py`, the first five tests.

@@ -9,7 +9,7 @@ from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generat
 from fedcausal.coordinator.fits.budgets import compute_fit_budget
 from fedcausal.coordinator.sites.ledgers import RequestedCharge
 from fedcausal.coordinator.state.records import FitRecord
-from fedcausal.effects.fit import run_fit, start_fit
+from fedcausal.effects.fit import advance_fit, run_fit, start_fit
 from fedcausal.effects.fit_messages import describe_fit
 from fedcausal.effects.fit_records import FitBudget, FitResult
 from fedcausal.effects.planning import plan_fits, prepare_fits
@@ -96,3 +96,16 @@ def test_repeated_request_for_a_larger_unfinished_fit_needs_no_further_allowance
     stored = [run_fit(plan_fit(0.2, budgets), consortium.source), start_fit(plan_fit(0.7, budgets))]
     budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.1)))
     assert prepare_fits(consortium, [QUESTION], budgets, stored, 0.7) == stored[1:]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a site that now answers changes the later queries"
+)
+def test_lost_fit_in_which_a_site_missed_one_round_is_repeated_with_paid_queries():
+    source, plan = get_consortium().source, plan_fit(0.6, build_budgets())
+    lost = start_fit(plan)
+    lost = advance_fit(lost, [None, *source.get_answers(lost.rounds[0].list_keys(plan)[1:])])
+    budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.4), paid_shares={plan.fit_id: 0.6}))
+    budgets["site_00"] = replace(budgets["site_00"], paid_shares={plan.fit_id: 0.6 * 0.94})
+    repeat = run_fit(plan_fit(0.6, budgets), source)
+    assert repeat.rounds[1].list_keys(repeat.plan)[-1] == lost.rounds[1].list_keys(plan)[-1]

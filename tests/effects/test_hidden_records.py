@@ -5,6 +5,7 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedcausal.effects.estimator import EffectEstimator
@@ -100,16 +101,21 @@ def test_site_without_the_reference_level_gets_no_estimate():
         assert [row.site for row in effect.sites] == ["0", "1", "2"]
 
 
-@pytest.mark.parametrize("missing_count", [150, 250, 400])
-def test_few_missing_values_among_the_exposed_do_not_shrink_a_free_effect(missing_count):
-    def draw_lipids(rng):
-        drug = rng.random(ROW_COUNT) < 0.01
-        is_missing = drug & (rng.random(ROW_COUNT) < missing_count / drug.sum())
-        return {"drug": drug, "ldl": np.ma.array(rng.normal(150 - 50 * drug, 25), mask=is_missing)}
+@pytest.mark.parametrize(("min_record_count", "missing_count"), [(10, 160), (10, 220), (25, 100)])
+def test_few_missing_values_among_the_exposed_do_not_shrink_a_free_effect(min_record_count, missing_count):
+    """At the higher minimum, the sites have no mask."""
 
-    effect = create_study(draw_lipids, site_count=8).estimate_effects("drug", "ldl")[-1]
-    assert_covers(effect, -50)
-    assert effect.combined.upper < -25
+    def draw_lipids(rng):
+        drug, age = rng.random(ROW_COUNT) < 0.01, rng.normal(size=ROW_COUNT)
+        ldl = rng.normal(150 - 30 * drug, 25)
+        is_missing = drug & (rng.random(ROW_COUNT) < missing_count / drug.sum())
+        return {"age": age, "drug": drug, "ldl": np.ma.array(ldl, mask=is_missing)}
+
+    effect = create_study(draw_lipids, min_record_count=min_record_count, site_count=16).estimate_effects(
+        "drug", "ldl"
+    )[-1]
+    assert_covers(effect, -30)
+    assert effect.combined.upper < -20
 
 
 def test_negative_noisy_total_of_one_cohort_leaves_the_effects_of_the_others():
@@ -158,3 +164,15 @@ def test_noisier_fit_does_not_displace_a_narrower_free_estimate():
     estimator = EffectEstimator(study.roster, study.sites, fits=[fit])
     assert estimator.estimate_effects(question) == study.estimate_effects("age", "bleed")
     assert estimator.estimate_effects(question, prefers_fit=True) == list(fit.result.effects)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stored fit is shown as its release computed it"
+)
+def test_fit_of_code_version_3_is_not_shown_as_adjusted_for_a_suppressed_level():
+    study, question = get_study(), EffectQuestion("drug", "bleed", ("age", "haemophilia"))
+    [plan] = study.plan_fits("drug", "bleed", question.given)
+    plan = replace(plan, code_version=3, cohorts=tuple(replace(item, filters=UNSET) for item in plan.cohorts))
+    fitted = EffectEstimator(study.roster, study.sites, fits=[run_fit(plan, study.sites)]).fitted
+    for effect in fitted.list_effects(question):
+        assert_covers(effect, 1)
