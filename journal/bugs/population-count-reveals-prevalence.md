@@ -6,7 +6,7 @@
 
 **Cause.** A population's count was treated like a site's size, which is public.
 
-**Fix.** `Concealment` sets the count to 0 in the graph and the roster, and every route, the report and the bundle use that. A population's roster version no longer covers the counts, because trying all counts against the hash would find one. A pause no longer states a population's share of the records. Excluding such a site from populations was rejected: it would remove a working feature, and not help a graph that was published before the steward's decision.
+**Fix.** `Concealment` sets the count to 0 in the graph and the roster, and every route, the report and the bundle use that. A population's roster version no longer covers the counts, because trying all counts against the hash would find one. A pause no longer states a population's share of the records, and its record quorum is one of four values: a later test, by a model, bisected it to the exact count. Excluding such a site from populations was rejected: it would remove a working feature, and not help a graph that was published before the steward's decision.
 
 **Cost.** The roster version of a graph of release 0.10.0 or earlier still covers the count, and its bundle is refused while a site withholds.
 

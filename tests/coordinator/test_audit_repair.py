@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
-from fedcausal.api.audit import StoredBlock
+from fedcausal.api.audit import BlockRequest, StoredBlock
+from fedcausal.coordinator.audit.backup import check_audit_trail
 from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.storage.backup import write_backup
 from fedcausal.protocol.errors import UnavailableError
@@ -89,3 +90,27 @@ def test_backup_has_every_block_or_fails(cluster, tmp_path, monkeypatch):
             write_backup(admin, backup)
             assert digest in list_intact_digests(backup)
             damage_block(backup, digest)
+
+
+@pytest.mark.parametrize("character", [b"z", b"\xe1"])
+def test_row_with_a_damaged_digest_is_replaced(cluster, tmp_path, character):
+    digest, backup = wait_for_shared_block(cluster), tmp_path / "backup"
+    write_backup(cluster.admin, backup)
+    statement = (
+        "UPDATE blocks SET digest = CAST(? AS TEXT) WHERE digest = ?",
+        character + digest[1:].encode(),
+        digest,
+    )
+    run_statement(backup, *statement)
+    write_backup(cluster.admin, backup)
+    check_audit_trail(backup / "audit")
+    assert digest in list_intact_digests(backup)
+
+    run_statement(cluster.layout.replica_directories["replica-1"], *statement)
+    trail = cluster.nodes["replica-1"].audit_trail
+
+    def is_repaired():
+        page = cluster.run_coroutine(trail.read_page(BlockRequest()))
+        return not page.list_damaged_blocks() and digest in {block.digest for block in page.blocks}
+
+    wait_until(is_repaired)

@@ -14,7 +14,11 @@ from fedcausal.api import endpoints as api
 from fedcausal.api.sign_in import ProviderMetadata, SessionRequest, SignInProvider, SignInSettings
 from fedcausal.api.study_endpoints import CREATE_STUDY
 from fedcausal.coordinator import openid_connect
-from fedcausal.coordinator.http.authentication import UnauthenticatedError, authenticate_caller
+from fedcausal.coordinator.http.authentication import (
+    UnauthenticatedError,
+    authenticate_caller,
+    find_token_owner,
+)
 from fedcausal.coordinator.openid_connect import ProviderUser, discover_provider, validate_id_token
 from fedcausal.coordinator.state.commands.sessions import MAX_SESSION_COUNT, SetSignInProvider, StartSession
 from fedcausal.coordinator.state.records import State
@@ -106,6 +110,13 @@ def test_session_expires():
     assert authenticate_caller(create_state(time.time()), "hash").roles == ("analyst",)
     with pytest.raises(UnauthenticatedError, match="expired"):
         authenticate_caller(create_state(time.time() - SETTINGS.session_lifetime), "hash")
+
+
+def test_user_of_an_expired_session_is_named_after_another_sign_in():
+    state = create_state(0.0)
+    state.clock += SETTINGS.session_lifetime + 1
+    StartSession("other", "oidc/bob", ("epidemiology",), ISSUER).apply(state)
+    assert "hash" not in state.sessions and find_token_owner(state, "hash") == "oidc/alice"
 
 
 def test_sessions_of_one_user_are_bounded():

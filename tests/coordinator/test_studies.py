@@ -59,7 +59,15 @@ def test_every_field_of_the_state_belongs_to_the_cluster_or_to_each_study():
     """A new field of `State` is shared by all studies unless `StudyState` has it too."""
     assert set(StudyState.__struct_fields__) <= set(State.__struct_fields__)
     assert set(State.__struct_fields__) - set(StudyState.__struct_fields__) == {
-        *("identities", "memberships", "sessions", "sign_in_provider", "studies", "study_name"),
+        *(
+            "identities",
+            "memberships",
+            "sessions",
+            "ended_sessions",
+            "sign_in_provider",
+            "studies",
+            "study_name",
+        ),
         *("audited_writes", "clock", "format_version", "log", "replica_urls", "webhook", "writes"),
         *("bundle_key", "encrypted_signing_key", "unsealed_searches", "unsealed_segments", "verifier"),
     }

@@ -117,6 +117,8 @@ def test_database_in_another_encoding_and_time_zone_keeps_its_meaning(postgresql
         ("%d%b%Y", "5JAN2024", date(2024, 1, 5)),
         ("%m/%d/%Y", "1/5/2024", date(2024, 1, 5)),
         ("%Y%m%d", 2024115, None),
+        ("%Y%m%d", 201205, None),
+        ("%d%m%Y", 51212, None),
         ("%Y%m%d %H:%M", "2024115 10:00", None),
     ],
 )
@@ -127,6 +129,11 @@ def test_date_without_separators_has_one_reading(tmp_path, date_format, value, e
     else:
         with pytest.raises(InputError, match="does not have the date_format"):
             read_file(*arguments)
+
+
+def test_largest_timestamp_can_be_declared_missing(tmp_path):
+    values = pa.array([2**63 - 1, 0], pa.timestamp("ns"))
+    assert read_file(tmp_path, values, "date", 'missing = ["2262-04-11"]').tolist() == [0]
 
 
 @pytest.mark.parametrize("column", ["time_column", "horizon_days", "cutpoints"])

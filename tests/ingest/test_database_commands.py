@@ -16,6 +16,9 @@ from fedcausal.evidence.bundle.archive import CohortKey
 from fedcausal.evidence.verification.signature_checks import check_cohorts
 from fedcausal.ingest.omop.study_dictionary import load_dictionary
 from fedcausal.ingest.sources.database import connect_database
+from fedcausal.ingest.table import MemoryTable
+from fedcausal.ingest.validation.repeats import check_repeated_records
+from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from testbed import omop_tables
@@ -265,3 +268,21 @@ def test_absent_driver_names_its_extra(freeze_study, monkeypatch):
 )
 def test_incomplete_options_are_refused(options, expected_message):
     assert_refused(run_command("site", "snapshot", "absent", *options), expected_message)
+
+
+def test_copies_are_refused_if_only_their_times_tell_patients_apart():
+    generator, count = np.random.default_rng(5), 10_000
+    censoring_days = generator.integers(1, 1500, count)
+    columns = {"age": generator.integers(40, 90, count).astype(np.float32)}
+    for key in "abcd":
+        days = generator.geometric(0.001, count)
+        columns |= {
+            key: (days <= censoring_days).astype(np.uint8),
+            f"{key}_days": np.minimum(days, censoring_days).astype(np.float32),
+        }
+    time_names = [f"{key}_days" for key in "abcd"]
+    check_repeated_records(MemoryTable(columns), (), time_names)
+    with pytest.raises(InputError, match="repeat another record"):
+        check_repeated_records(
+            MemoryTable({name: np.tile(item, 2) for name, item in columns.items()}), (), time_names
+        )

@@ -16,6 +16,7 @@ from fedcausal.evidence.explanation.graph_diff import compare_graphs
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.graph_document import decode_graph
+from fedcausal.protocol.settings import Quorum, SearchSettings
 from fedcausal.simulation.local_study import open_study
 from fedcausal.site.lifecycle.snapshots import take_snapshot
 from fedcausal.transport.credentials import create_client_context
@@ -211,6 +212,10 @@ def test_no_output_has_a_populations_count_at_a_site_that_withholds_its_evidence
             }
             assert (hidden in numbers, shown in numbers) == (False, True), name
         run_fedcausal("verify", tmp_path, exit_code=7)
+        with pytest.raises(InputError, match="freely chosen record_fraction"):
+            client.submit_search(
+                SearchSettings(population="non_diabetics", kind="exploratory", quorum=Quorum(0.5, 0.41))
+            )
     finally:
         run_fedcausal("site", "approve", site.directory, "--yes", "--evidence")
 

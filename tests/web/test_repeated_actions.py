@@ -51,3 +51,35 @@ def test_printout_is_the_present_dossier(app):
     )
     page.get_by_role("button", name="Print dossier").click()
     assert wait_until(lambda: page.evaluate("window.printed"), 60) == "A later fit"
+
+
+def test_price_names_the_model_and_the_fit_outlasts_an_outage(app):
+    """The fit's requests are answered here, so that the outage falls within it."""
+    status, polls = {"fit_id": "f", "state": "running", "round_count": 1, "detail": ""}, []
+
+    def answer_poll(route):
+        polls.append(route)
+        if len(polls) <= 4:
+            return route.abort()
+        return route.fulfill(json=status | {"state": "finished"})
+
+    graph, page = app.client.run_search().document, app.page
+    x, y = graph.edges[0].source, graph.edges[0].target
+    covariate = min(set(graph.variables) - {x, y})
+    page.unroute_all()
+    page.goto(app.cluster.read_credential().urls[0])
+    page.evaluate("sessionStorage.clear()")
+    page.goto("about:blank")
+    page.goto(f"{app.cluster.read_credential().urls[0]}/#page=graph&v={x}&v={y}")
+    app.sign_in()
+    page.route("**/fit-estimate", lambda route: route.fulfill(json={"share": 0.1, "sentences": []}))
+    page.route("**/fits", lambda route: route.fulfill(json={"fits": [status]}))
+    page.route("**/v1/fits/f*", answer_poll)
+    page.route("**/effects.html", lambda route: route.fulfill(body="<p>The fitted effect</p>"))
+    panel = page.get_by_role("complementary")
+    panel.get_by_text("Estimate or fit an effect").click()
+    panel.get_by_label("Adjusted for").select_option(covariate)
+    panel.get_by_role("button", name="Show the price of a fit").click()
+    expect(panel.get_by_role("status")).to_contain_text(f"adjusted for {covariate}.", timeout=TIMEOUT_MS)
+    panel.get_by_role("button", name="Spend it and fit").click()
+    expect(panel.get_by_role("status")).to_contain_text("The fitted effect", timeout=TIMEOUT_MS)

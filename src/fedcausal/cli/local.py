@@ -134,6 +134,8 @@ def reference_command(
     from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
 
     local_graph = LocalGraph(roster_from) if roster_from else None
+    if local_graph and local_graph.path.resolve().parent == output_directory.resolve():
+        raise InputError(f"--output {output_directory} would replace the graph and bundle of --roster-from")
     base, roster = (local_graph.document, local_graph.roster) if local_graph else (None, None)
     study, settings = _open_study(study_directory, settings, where, base)
     if base:

@@ -13,6 +13,8 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import SearchSettings
 
+_STANDARD_RECORD_FRACTIONS = (0.0, 0.5, 0.8, 1.0)
+
 
 async def list_withheld_sites(store: Store, site_names: Iterable[str]) -> tuple[str, ...]:
     """Follow each site's latest offer in this replica's state, so that reads work without a quorum.
@@ -63,6 +65,17 @@ async def conceal_tests(store: Store, roster_version: str, view: RosterView) -> 
     )
     view = replace(view, published_thresholds=tuple(dict.fromkeys(thresholds)))
     return await conceal_roster(store, roster_version, view)
+
+
+async def check_quorum_fraction(store: Store, site_names: Sequence[str], settings: SearchSettings) -> None:
+    """Refuse a fraction whose pauses, with those of others like it, would give a population's count."""
+    if not settings.population or settings.quorum.record_fraction in _STANDARD_RECORD_FRACTIONS:
+        return
+    if withheld := await list_withheld_sites(store, site_names):
+        raise InputError(
+            f"the evidence of {join_some_names(withheld)} is withheld, and a freely chosen record_fraction "
+            f"would reveal the population's count there; use one of {_STANDARD_RECORD_FRACTIONS}"
+        )
 
 
 async def check_thresholds(store: Store, site_names: Sequence[str], settings: SearchSettings) -> None:

@@ -62,7 +62,10 @@ def _format_graph(graph: GraphDocument, export_format: ExportFormat, undetermine
             return text.format_dagitty(names, pairs, graph.edges, graph.latent_variables or ())
         case "dot":
             return text.format_dot(
-                text.assign_names(variables, "dot"), pairs, graph.edges, graph.roster_version
+                text.assign_names(variables, "dot"),
+                pairs,
+                graph.edges,
+                graph.format_title(f"fedcausal roster {graph.roster_version}"),
             )
         case "svg":
             return markup.format_svg(graph)

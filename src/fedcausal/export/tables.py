@@ -50,7 +50,11 @@ def list_edge_rows(graph: GraphDocument) -> list[dict[str, Any]]:
 
 
 def format_edge_table(graph: GraphDocument) -> str:
-    return format_csv([EDGE_COLUMNS, *(list(row.values()) for row in list_edge_rows(graph))])
+    """A population's graph has one more column, so that it cannot be taken for that of all records."""
+    label = {"population": graph.population.format_title()} if graph.population else {}
+    return format_csv(
+        [[*EDGE_COLUMNS, *label], *([*row.values(), *label.values()] for row in list_edge_rows(graph))]
+    )
 
 
 def format_matrix(variables: Sequence[str], matrix: NDArray[np.int8]) -> str:

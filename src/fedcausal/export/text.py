@@ -83,12 +83,10 @@ def format_dagitty(
     return "pag {\n" + "".join(f"{line}\n" for line in lines) + "}\n"
 
 
-def format_dot(
-    names: Mapping[str, str], pairs: Sequence[Pair], edges: Sequence[Edge], roster_version: str
-) -> str:
+def format_dot(names: Mapping[str, str], pairs: Sequence[Pair], edges: Sequence[Edge], title: str) -> str:
     support = _map_support_attributes(edges)
     lines = [
-        _format_attribute("comment", f"fedcausal roster {roster_version}", "dot"),
+        _format_attribute("comment", title, "dot"),
         "node [shape=box, style=rounded]",
     ]
     for variable, name in names.items():

@@ -20,8 +20,8 @@ _PAGE_TIMEOUT = 120.0
 def copy_audit_trail(connection: Connection, directory: Path) -> None:
     """Add one replica's new blocks. Take those that are damaged there, or in `directory`, from the others."""
     with closing(AuditDatabase(directory)) as database:
-        pages = _iterate_pages(database.read_page)
-        damaged = [block for page in pages for block in page.list_damaged_blocks()]
+        damaged = _list_damaged_blocks(database)
+        was_damaged = bool(damaged)
         # A replica of an earlier release responds with 404.
         with suppress(NotFoundError):
             _add_new_blocks(connection, database, damaged)
@@ -30,6 +30,8 @@ def copy_audit_trail(connection: Connection, directory: Path) -> None:
             if damaged and member.url:
                 _add_all_blocks(connection, member.url, database)
                 damaged = [block for block in damaged if not database.has_intact_copy(block)]
+        if was_damaged:
+            damaged = list({*damaged, *_list_damaged_blocks(database)})
     sync_directory(directory)
     if damaged:
         raise UnavailableError(
@@ -53,6 +55,11 @@ def check_audit_trail(directory: Path) -> None:
             f"the backup's audit trail {path} is damaged: {problem}. Nothing was written. Replace "
             f"{directory} with that of a replica or another backup, or remove it to restore without the trail"
         )
+
+
+def _list_damaged_blocks(database: AuditDatabase) -> list[StoredBlock]:
+    """Reading also removes each row that an intact one has replaced."""
+    return [block for page in _iterate_pages(database.read_page) for block in page.list_damaged_blocks()]
 
 
 def _add_new_blocks(connection: Connection, database: AuditDatabase, damaged: list[StoredBlock]) -> None:

@@ -96,11 +96,8 @@ class AuditDatabase:
     def has_intact_copy(self, damaged: StoredBlock) -> bool:
         """Either the digest or the content of `damaged` identifies the block."""
         with self._open_transaction() as connection:
-            rows = connection.execute(
-                "SELECT digest, CAST(content AS BLOB) FROM blocks WHERE digest IN (?, ?)",
-                (damaged.digest, compute_digest(damaged.content)),
-            )
-            return any(StoredBlock(*row).verify_block() for row in rows.fetchall())
+            digests = damaged.digest, compute_digest(damaged.content)
+            return any(_has_intact_block(connection, digest) for digest in digests)
 
     def find_recorded_writes(self, request_ids: Iterable[str]) -> set[str]:
         with self._open_transaction() as connection:
@@ -111,12 +108,18 @@ class AuditDatabase:
         with self._open_transaction() as connection:
             blocks, cursor, byte_count = [], request.cursor, 0
             rows = connection.execute(
-                "SELECT number, nonce, digest, CAST(content AS BLOB) FROM blocks NOT INDEXED "
+                "SELECT number, nonce, CAST(digest AS BLOB), CAST(content AS BLOB) FROM blocks NOT INDEXED "
                 "WHERE number >= ? AND sealed_at >= ? ORDER BY number",
                 (_find_first_number(connection, request), request.since),
             )
             for number, nonce, digest, content in rows:
-                blocks.append(StoredBlock(digest, content))
+                block = StoredBlock(digest.decode(errors="replace"), content)
+                actual_digest = compute_digest(content)
+                if block.digest != actual_digest and _has_intact_block(connection, actual_digest):
+                    # Only the row's digest is damaged, and a peer has sent the block again.
+                    connection.execute("DELETE FROM blocks WHERE number = ?", (number,))
+                    continue
+                blocks.append(block)
                 cursor, byte_count = f"{number}-{nonce}", byte_count + len(content) + _ROW_OVERHEAD_BYTES
                 if byte_count >= _PAGE_BYTES:
                     break
@@ -170,6 +173,13 @@ def _insert_blocks(connection: sqlite3.Connection, blocks: Iterable[StoredBlock]
             if (block := stored.verify_block()) and block.sealed_at > deleted_until[block.category]
         ],
     )
+
+
+def _has_intact_block(connection: sqlite3.Connection, digest: str) -> bool:
+    rows = connection.execute(
+        "SELECT CAST(content AS BLOB) FROM blocks WHERE digest = ?", (digest,)
+    ).fetchall()
+    return any(StoredBlock(digest, content).verify_block() for (content,) in rows)
 
 
 def _find_first_number(connection: sqlite3.Connection, request: BlockRequest) -> int:

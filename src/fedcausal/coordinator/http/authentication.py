@@ -59,7 +59,8 @@ def find_token_owner(state: State, token_hash: str) -> str:
     if caller := find_caller(state, token_hash):
         return caller.name
     return next(
-        (name for name, item in state.identities.items() if item.previous_token_hash == token_hash), ""
+        (name for name, item in state.identities.items() if item.previous_token_hash == token_hash),
+        state.ended_sessions.get(token_hash, ""),
     )
 
 

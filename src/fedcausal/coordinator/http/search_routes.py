@@ -11,7 +11,12 @@ from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.site_messages import LedgerPage, Offer
-from fedcausal.coordinator.consent import check_thresholds, list_withheld_sites, read_concealed_roster
+from fedcausal.coordinator.consent import (
+    check_quorum_fraction,
+    check_thresholds,
+    list_withheld_sites,
+    read_concealed_roster,
+)
 from fedcausal.coordinator.http.deletion import delete_copied_search
 from fedcausal.coordinator.http.router import Consistency, Context, Priority, Router
 from fedcausal.coordinator.http.routing import build_json_response
@@ -59,6 +64,7 @@ async def _check_settings(context: Context, settings: SearchSettings, changes_of
         )
     dictionary = await context.node.store.read_search_dictionary(settings.population_name)
     await asyncio.to_thread(check_settings, settings, dictionary)
+    await check_quorum_fraction(context.node.store, _list_expected_sites(context.state), settings)
 
 
 @router.serve(api.SUBMIT_SEARCH, Consistency.LEADER)

@@ -321,6 +321,8 @@ class State(msgspec.Struct):
     sign_in_provider: SignInProvider | None = None
     # By token hash, oldest first.
     sessions: dict[str, Session] = {}
+    # Since format 11. The users of the latest ended sessions, by token hash, for the audit trail.
+    ended_sessions: dict[str, str] = {}
     # Since format 9.
     webhook: WebhookState | None = None
     # Since format 9. By name.

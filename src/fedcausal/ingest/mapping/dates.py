@@ -73,12 +73,13 @@ class DateConverter:
         """A database stores an infinite date as the largest number of its type, which a driver may shift."""
         stored = array.view(pa.int32() if array.type == pa.date32() else pa.int64()).fill_null(0).to_numpy()
         is_infinite = np.abs(stored.astype(float)) > _MAX_TYPE_FRACTION * np.iinfo(stored.dtype).max
-        if is_infinite.any():
+        days = array.cast(pa.date32()).cast(pa.int32()).to_numpy(zero_copy_only=False)
+        if (is_infinite := is_infinite & ~np.isin(days, self._missing_days)).any():
             if self._mapping.out_of_bounds != "missing":
                 detail = 'the date is infinite; export it as null, or set out_of_bounds = "missing"'
                 raise InvalidValueError(int(is_infinite.argmax()), "an infinite value", detail)
-            array = pc.if_else(is_infinite, None, array)
-        return array.cast(pa.date32()).cast(pa.int32()).to_numpy(zero_copy_only=False)
+            days = np.where(is_infinite, np.nan, days)
+        return days
 
     def _parse_texts(self, array: pa.Array) -> Column:
         texts = array
@@ -112,7 +113,7 @@ class DateConverter:
     def _parse_formatted_day(self, text: str) -> int:
         """Adjacent fields need their full width, except for the leading zeros that a number loses."""
         date_format = self._mapping.date_format or ""
-        if text.isdecimal() and _ADJACENT_FIELDS.fullmatch(date_format):
+        if text.isdecimal() and _ADJACENT_FIELDS.fullmatch(date_format) and not date_format.startswith("%Y"):
             text = text.zfill(len(DATE_ORIGIN.strftime(date_format)))
         with suppress(ValueError):
             parsed = datetime.strptime(text, date_format)

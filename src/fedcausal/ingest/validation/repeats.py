@@ -7,7 +7,7 @@ With independent halves, the expected number of such pairs is below 1 at any row
 """
 
 import hashlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,13 +29,39 @@ _Hashes = NDArray[np.uint64]
 _Counts = NDArray[np.int64]
 
 
-def check_repeated_records(table: CohortTable, earlier_tables: Sequence[CohortTable] = ()) -> None:
+class _DistinctTimesTable:
+    """Outcomes share a censoring time, which must count in only one half. So a repeat is missing."""
+
+    def __init__(self, source: CohortTable, time_names: Sequence[str]) -> None:
+        self.variable_names, self.row_count, self.block_count = (
+            source.variable_names,
+            source.row_count,
+            source.block_count,
+        )
+        self._source, self._time_names = source, time_names
+
+    def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        columns = dict(zip(variable_names, self._source.read_block(block_index, variable_names), strict=True))
+        times = self._source.read_block(block_index, self._time_names)
+        for index, name in enumerate(self._time_names):
+            is_repeat = np.any([times[index] == earlier for earlier in times[:index]], axis=0)
+            columns[name] = np.where(is_repeat, np.float32(np.nan), times[index])
+        return [columns[name] for name in variable_names]
+
+
+def check_repeated_records(
+    table: CohortTable, earlier_tables: Sequence[CohortTable] = (), time_names: Collection[str] = ()
+) -> None:
     """Raise DataError if records of `table` evidently repeat each other or those of `earlier_tables`."""
     names = sorted(
         set(table.variable_names).intersection(*(other.variable_names for other in earlier_tables))
     )
     if len(names) < 2 or not table.row_count:
         return
+    if len(shared_times := [name for name in names if name in time_names]) > 1:
+        table, *earlier_tables = (
+            _DistinctTimesTable(item, shared_times) for item in (table, *earlier_tables)
+        )
     columns = sample_rows(table, names)
     indices = _select_independent_columns(columns)
     if len(indices) < 2:

@@ -62,9 +62,7 @@ def check_one_row_per_patient(
         names.intersection(item.variable_names) for item in (*earlier_records, records)
     ):
         holders = [item for item in earlier_records if shared_names.issubset(item.variable_names)]
-        # Outcomes share their censoring times, so distinct patients agree in all of those together.
-        compared_names = tuple(sorted(names.difference(table.dictionary.time_names)))
-        check_repeated_records(ProjectedTable(records, compared_names), holders)
+        check_repeated_records(records, holders, table.dictionary.time_names)
     if not table.has_identifiers:
         check_patient_count(records)
         # A derived variable agrees wherever its inputs do, also between distinct patients.

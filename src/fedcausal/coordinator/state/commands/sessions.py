@@ -10,6 +10,7 @@ from fedcausal.protocol.roles import Role
 
 # Of one user. A further sign-in ends the oldest.
 MAX_SESSION_COUNT = 20
+_MAX_ENDED_SESSION_COUNT = 2000
 # Where one role must describe a session, it is the first.
 _USER_ROLES: tuple[Role, ...] = ("admin", "analyst", "auditor", "viewer", "monitor")
 
@@ -21,7 +22,8 @@ class SetSignInProvider(Command, frozen=True):
 
     def apply(self, state: State) -> None:
         if state.sign_in_provider != self.provider:
-            state.sign_in_provider, state.sessions = self.provider, {}
+            state.sign_in_provider = self.provider
+            end_sessions(state, list(state.sessions))
 
 
 class StartSession(Command, frozen=True):
@@ -45,11 +47,10 @@ class StartSession(Command, frozen=True):
                 f"{self.name!r} is in no group that has a role here, by the ID token's claim "
                 f"{provider.settings.groups_claim!r}; ask the cluster's operator"
             )
-        state.sessions = {key: item for key, item in state.sessions.items() if item.expires_at > state.clock}
+        end_sessions(state, [key for key, item in state.sessions.items() if item.expires_at <= state.clock])
         expires_at = state.clock + provider.settings.session_lifetime
         state.sessions.setdefault(self.token_hash, Session(self.name, roles, expires_at))
-        for key in _list_token_hashes(state, self.name)[:-MAX_SESSION_COUNT]:
-            del state.sessions[key]
+        end_sessions(state, _list_token_hashes(state, self.name)[:-MAX_SESSION_COUNT])
 
 
 class EndSession(Command, frozen=True):
@@ -58,7 +59,7 @@ class EndSession(Command, frozen=True):
     needs_upgrade: ClassVar[bool] = True
 
     def apply(self, state: State) -> None:
-        state.sessions.pop(self.token_hash, None)
+        end_sessions(state, [self.token_hash])
 
 
 class RevokeSessions(Command, frozen=True):
@@ -71,8 +72,15 @@ class RevokeSessions(Command, frozen=True):
             raise NotFoundError(
                 f"user {self.name!r} has no session; `fedcausal cluster identities` lists them"
             )
-        for key in token_hashes:
-            del state.sessions[key]
+        end_sessions(state, token_hashes)
+
+
+def end_sessions(state: State, token_hashes: list[str]) -> None:
+    for key in token_hashes:
+        if (session := state.sessions.pop(key, None)) and state.format_version >= 11:
+            state.ended_sessions[key] = session.name
+    for key in list(state.ended_sessions)[:-_MAX_ENDED_SESSION_COUNT]:
+        del state.ended_sessions[key]
 
 
 def _list_token_hashes(state: State, name: str) -> list[str]:

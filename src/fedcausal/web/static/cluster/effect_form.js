@@ -95,7 +95,10 @@ export class EffectForm {
     const estimate = await sendJson("POST", path, body);
     const confirmed = { ...body, max_share: Math.min(estimate.share, 1) };
     const fit = () => this.runStep((_, show) => this.runFit(confirmed, show));
+    const { exposure, outcome, given, by } = request;
+    const covariates = given.length ? `adjusted for ${given.join(", ")}` : "unadjusted";
     return [
+      createParagraph(`Effect of ${exposure} on ${outcome}, ${covariates}${by && `, in each level of ${by}`}.`, "strong"),
       estimate.sentences.map((sentence) => createParagraph(sentence)),
       createButton(estimate.share > 0 ? "Spend it and fit" : "Show the fit", fit),
     ];
@@ -106,7 +109,12 @@ export class EffectForm {
     for (let status of fits) {
       while (status.state === "running" || status.state === "waiting") {
         show(createParagraph(`Fitting, round ${status.round_count}. ${status.detail}`, "muted"));
-        status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS });
+        // The fit goes on during an outage, and the sites are charged.
+        status = await getJson(`v1/fits/${status.fit_id}`, { wait: WAIT_SECONDS }).catch(async (error) => {
+          if (!error.isOutage) throw error;
+          await new Promise((resolve) => setTimeout(resolve, 1000 * WAIT_SECONDS));
+          return status;
+        });
       }
       if (status.detail) return createParagraph(`Fit ${status.fit_id} has no result: ${status.detail}`);
     }
