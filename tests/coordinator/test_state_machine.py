@@ -263,13 +263,17 @@ def test_restore_retires_the_ids_of_scheduled_searches_that_fell_due_after_the_b
 
 
 def test_search_that_fell_due_before_a_restore_is_submitted_late_under_a_new_id():
-    replica = Replica()
-    replica.commit(searches.SetSchedule("nightly", Schedule("02:00")))
-    mark_restored(replica.state, now := replica.time + 1.5 * DAY)
-    due = find_last_occurrence("02:00", now)
-    search_id = choose_search_id(replica.state, "nightly", due)
-    replica.commit(searches.SubmitScheduledSearch("nightly", search_id, due.timestamp()))
-    assert list(replica.state.searches) == [f"nightly-{due.date()}-0200"]
+    def restore_backup(delay):
+        replica = Replica()
+        replica.commit(searches.SetSchedule("nightly", Schedule("02:00")))
+        mark_restored(replica.state, now := replica.time + 1.5 * DAY + delay)
+        due = find_last_occurrence("02:00", now)
+        search_id = choose_search_id(replica.state, "nightly", due)
+        replica.commit(searches.SubmitScheduledSearch("nightly", search_id, due.timestamp()))
+        assert list(replica.state.searches) == [search_id] and search_id.startswith(f"nightly-{due.date()}-")
+        return search_id
+
+    assert restore_backup(0) != restore_backup(1)
 
 
 def test_repeated_schedule_does_not_keep_the_settings_of_a_cancelled_search():
