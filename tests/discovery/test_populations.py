@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.validation import check_settings
 from fedcausal.effects.adjustment import AdjustmentFinder
-from fedcausal.protocol.dictionary import Tier
+from fedcausal.protocol.dictionary import Subgroup, Tier, Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.population import Condition, Population
 from fedcausal.protocol.roster import Roster
@@ -45,6 +46,15 @@ def test_knowledge_gives_no_arrowhead_at_a_possible_cause_of_the_selection(algor
 def test_knowledge_still_orients_the_variables_after_the_selection():
     result = run_search(create_oracle("a>b b>c s")[0], dictionary=create_restricted_dictionary(("as", "bc")))
     assert format_edges(result.edges) == {"a o-> b", "b --> c"}
+
+
+def test_variable_that_the_population_fixes_has_no_declared_edge():
+    variables = [Variable("pack_years", "continuous"), Variable("smoker", "binary", ("0", "1"))]
+    dictionary = build_dictionary(variables, subgroups=[Subgroup("pack_years", "smoker", ("1",))])
+    smokers = replace(dictionary, population=Population("smokers", (Condition("smoker", ("1",)),)))
+
+    assert IndexedKnowledge(Knowledge(), dictionary).is_required.tolist() == [[False, False], [True, False]]
+    assert not IndexedKnowledge(Knowledge(), smokers).is_required.any()
 
 
 def test_iod_is_refused():

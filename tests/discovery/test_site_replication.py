@@ -120,15 +120,34 @@ def test_sites_that_lack_a_conditioner_confirm_no_edge_given_it():
     assert all(test.site_count == 2 for test in tests)
 
 
-def test_sites_that_merge_a_rare_level_give_no_edge():
+@pytest.mark.parametrize(
+    ("variable_type", "row_counts"),
+    [("ordinal", (600_000,) + (15_000,) * 12), ("ordinal", (15_000,) * 12), ("categorical", (15_000,) * 12)],
+)
+def test_sites_that_merge_a_rare_level_give_no_edge(variable_type, row_counts):
     def generate_columns(rng, row_count, site_index):
         stages = rng.choice(4, row_count, p=[0.5, 0.3, 0.18, 0.02])
         means = np.array([0, 0.2, 0.4, 2.5])[stages]
         return {"cause": stages} | {name: add_noise(rng, means) for name in EFFECTS}
 
-    case = Case(generate_columns, FORK, {"cause": ("ordinal", 4)})
+    assert_fork_is_recovered(Case(generate_columns, FORK, {"cause": (variable_type, 4)}), row_counts)
 
-    assert_fork_is_recovered(case, (600_000,) + (15_000,) * 12)
+
+def test_levels_within_the_noise_give_no_edge():
+    """The 16 rarest of 200 levels act. All pass the count gate, but the noise hides their contrasts."""
+    causes, shares = [f"code{index}" for index in range(5)], np.linspace(1.15, 0.85, 200) / 200
+
+    def generate_columns(rng, row_count, site_index):
+        columns = {}
+        for cause in causes:
+            columns[cause] = rng.choice(200, row_count, p=shares)
+            columns |= {cause + name: add_noise(rng, 1.5 * (columns[cause] >= 184)) for name in "ab"}
+        return columns
+
+    edges = " ".join(f"{cause}>{cause}{name}" for cause in causes for name in "ab")
+    case = Case(generate_columns, edges, dict.fromkeys(causes, ("categorical", 200)))
+
+    assert find_errors(case, search_case(case, (200_000,) * 2).graph).keys() <= {"unresolved"}
 
 
 def test_level_that_one_site_uses_separates_no_edge():

@@ -74,6 +74,11 @@ class IndexedKnowledge:
             is_declared[inputs, variable] = True
         for subgroup in dictionary.subgroups:
             is_declared[dictionary.get_index(subgroup.selector), dictionary.get_index(subgroup.name)] = True
+        # A variable that the population fixes is constant, so it is neither a cause nor an effect.
+        is_constant = np.isin(
+            self._names, dictionary.population.constant_names if dictionary.population else ()
+        )
+        is_declared[is_constant] = is_declared[:, is_constant] = False
         self.is_required |= is_declared
         self.subgroups = list_subgroups(dictionary)
         self._check_required_edges(

@@ -47,7 +47,9 @@ def pool_omitted_shares(
                 # The tail weight of a level contrast is twice the odds of a merged level.
                 share = item.tail_weights[start] / 2
             elif marginal.variable.is_discrete:
-                share = 0.0
+                # A level that fails the count gate has the count 0, and the values of its nearest level.
+                odds = (item.record_count - marginal.missing_count) / max(marginal.observed_count, 1) - 1
+                share = 0.0 if marginal.level_counts.all() else max(odds, 0.0)
             else:
                 # If a tied value leaves the polynomials within the noise, the shape of the tail is unknown.
                 is_unknown = stop - start == 1 and item.tail_weights[start] > 0
