@@ -171,7 +171,8 @@ def test_cancellation_at_two_of_three_sites_separates_no_edge():
     assert find_errors(case, search_case(case, (50_000,) * 7).graph).keys() <= {"unresolved"}
 
 
-def test_independent_causes_of_two_effects_are_not_adjacent():
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_independent_causes_of_two_effects_are_not_adjacent(seed):
     """The two paths between the effects nearly cancel, so the sampled graphs reverse the edges."""
 
     def generate_columns(rng, row_count, site_index):
@@ -186,4 +187,4 @@ def test_independent_causes_of_two_effects_are_not_adjacent():
 
     case = Case(generate_columns, "a>c b>c a>d b>d a>e", {"e": ("ordinal", 4)})
 
-    assert "false" not in find_errors(case, search_case(case, (100_000,) * 3).graph)
+    assert find_errors(case, search_case(case, (100_000,) * 3, seed).graph).keys() <= {"unresolved"}
