@@ -1,8 +1,10 @@
 """A consortium's exports over time, with the coordinator's steps and real answers, in one process."""
 
 from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import date
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,9 +17,13 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol import plans
+from fedcausal.protocol.answers import AnswerKey
+from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.epochs import PLAN_ROUNDS, SUMMARY_ROUNDS, get_epoch
+from fedcausal.protocol.graph_document import GraphDocument
 from fedcausal.protocol.queries import SUMMARY_QUERIES
-from fedcausal.protocol.roster import Cohort
+from fedcausal.protocol.roster import Cohort, Plan, PlanRound, Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.simulation.reference import PooledSites, run_reference
 
@@ -25,26 +31,34 @@ from fedcausal.simulation.reference import PooledSites, run_reference
 @dataclass
 class _Site:
     # The export in service, and then the previous one.
-    exports: list = field(default_factory=list)
+    exports: list[OfferedExport] = field(default_factory=list)
     # By cohort id and round.
-    charged_ids: dict = field(default_factory=dict)
-    stored_ids: dict = field(default_factory=lambda: defaultdict(set))
+    charged_ids: dict[tuple[str, str], str] = field(default_factory=dict)
+    stored_ids: dict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
 
 
 class PlanHistory:
     """The `StoredInputs` of its rosters. Each steward approves every dictionary, and is due each January."""
 
-    def __init__(self, dictionary, tables, seed=1, today=date(2027, 1, 20)):
+    def __init__(
+        self,
+        dictionary: Dictionary,
+        tables: Mapping[str, MemoryTable],
+        seed: int = 1,
+        today: date = date(2027, 1, 20),
+    ) -> None:
         self.dictionary, self.today, self._seed = dictionary, today, seed
-        self.plans, self.withdrawn_names, self._sites = [], set(), defaultdict(_Site)
+        self.plans, self.withdrawn_names = list[Plan](), set[str]()
+        self._sites = defaultdict[str, _Site](_Site)
         # These three are by cohort id.
-        self._tables, self._sources, self._record_counts = {}, {}, {}
-        self._contents, self._engines = {}, EngineCache()
-        self._round_names = dict(zip(SUMMARY_QUERIES, SUMMARY_ROUNDS, strict=True))
+        self._tables, self._sources = dict[str, MemoryTable](), dict[str, PooledSites]()
+        self._record_counts: dict[str, int] = {}
+        self._contents, self._engines = dict[str, plans.RoundContent](), EngineCache()
+        self._round_names: dict[str, str] = dict(zip(SUMMARY_QUERIES, SUMMARY_ROUNDS, strict=True))
         for name, table in tables.items():
             self.refresh_export(name, table)
 
-    def refresh_export(self, name, table):
+    def refresh_export(self, name: str, table: MemoryTable) -> None:
         """A new `name` joins the study."""
         site, cohort = self._sites[name], self._freeze_cohort(name, table)
         export = OfferedExport(
@@ -55,14 +69,14 @@ class PlanHistory:
         ]
         site.exports = [export, *answered[:1]]
 
-    def add_patients(self, name, table):
+    def add_patients(self, name: str, table: MemoryTable) -> None:
         exports = self._sites[name].exports
         exports[0] = replace(exports[0], cohorts=(*exports[0].cohorts, self._freeze_cohort(name, table)))
 
-    def retract_export(self, name):
+    def retract_export(self, name: str) -> None:
         self._sites[name].exports = []
 
-    def collect_roster(self, failed_names=()):
+    def collect_roster(self, failed_names: Collection[str] = ()) -> Roster:
         """Let the other sites answer, and derive rounds, until the plan is complete."""
         while True:
             views = {
@@ -77,18 +91,18 @@ class PlanHistory:
             if names := sorted(step.requests.keys() - set(failed_names)):
                 for name in names:
                     self._answer_requests(self._sites[name], step.requests[name])
-            elif plans.is_complete(step.roster.plan):
+            elif step.roster.plan and plans.is_complete(step.roster.plan):
                 return step.roster
             else:
                 self._commit_round(step.roster)
 
-    def search_graph(self, failed_names=(), **settings):
+    def search_graph(self, failed_names: Collection[str] = (), **settings: Any) -> GraphDocument:
         self.roster = self.collect_roster(failed_names)
         return run_analysis(
             self.roster, (), SearchSettings(**settings), self, DecidedTests(), None, 1, cache=self._engines
         )
 
-    def search_with_new_plan(self, **settings):
+    def search_with_new_plan(self) -> GraphDocument:
         """Return the graph of `fedcausal run` on the records of the last search."""
         tables = {}
         for site in self.roster.sites:
@@ -97,22 +111,22 @@ class PlanHistory:
                 {name: np.concatenate([part[name] for part in parts]) for name in parts[0]}
             )
         sites = PooledSites(self.dictionary, tables, self._seed, thread_count=1)
-        return run_reference(sites, SearchSettings(**settings)).graph
+        return run_reference(sites).graph
 
-    def get_round_content(self, plan_round):
+    def get_round_content(self, plan_round: PlanRound) -> plans.RoundContent:
         return self._contents[plan_round.content_digest]
 
-    def get_answers(self, keys):
+    def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         return [self._sources[key.cohort_id].get_answers([key])[0] for key in keys]
 
-    def _freeze_cohort(self, name, table):
+    def _freeze_cohort(self, name: str, table: MemoryTable) -> Cohort:
         source = PooledSites(self.dictionary, {name: table}, self._seed, thread_count=1)
         [cohort] = source.list_sites()[0][0].cohorts
         self._tables[cohort.cohort_id], self._sources[cohort.cohort_id] = table, source
         self._record_counts[cohort.cohort_id] = cohort.noisy_record_count
         return Cohort(cohort.cohort_id, cohort.variable_names, cohort.noise_plan)
 
-    def _build_view(self, site):
+    def _build_view(self, site: _Site) -> SiteView:
         current, *previous = site.exports
         offer = Offer(
             bytes(32),
@@ -131,7 +145,7 @@ class PlanHistory:
         )
         return SiteView(offer, site.charged_ids, site.stored_ids, self._record_counts)
 
-    def _answer_requests(self, site, batches):
+    def _answer_requests(self, site: _Site, batches: Mapping[str, Sequence[str]]) -> None:
         """A cohort answers one query in each round."""
         for cohort_id, query_ids in batches.items():
             for query_id in query_ids:
@@ -141,7 +155,7 @@ class PlanHistory:
                 )
                 site.stored_ids[cohort_id].add(query_id)
 
-    def _commit_round(self, sources):
+    def _commit_round(self, sources: Roster) -> None:
         content = derive_plan_round(sources, self, 1, self._engines)
         plan = plans.extend_plan(sources, content)
         self._contents[plan.rounds[-1].content_digest] = content

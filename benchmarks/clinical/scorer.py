@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.clinical.truth import Truth, read_truth
-from fedcausal.protocol.graph_document import Separation, decode_graph
+from fedcausal.protocol.graph_document import Edge, Separation, decode_graph
 from fedcausal.simulation.synthetic.projection import build_mag, list_ancestor_sets
 
 NamePair = tuple[str, str]
@@ -67,7 +67,7 @@ COLUMNS = (
 
 
 def score_pairs(
-    truth: Truth, pairs: Iterable[Pair | tuple], never_observed: Iterable[NamePair] = ()
+    truth: Truth, pairs: Iterable[Pair | Edge | tuple], never_observed: Iterable[NamePair] = ()
 ) -> Score:
     """Score `Pair`s, plain tuples or `Edge`s. A pair in neither argument counts as separated."""
     names = [node.name for node in truth.nodes]
@@ -146,7 +146,7 @@ def format_errors(score: Score) -> str:
     )
 
 
-def _index_pairs(truth: Truth, pairs: Iterable[Pair | tuple]) -> dict[frozenset[str], Pair]:
+def _index_pairs(truth: Truth, pairs: Iterable[Pair | Edge | tuple]) -> dict[frozenset[str], Pair | Edge]:
     observed = {node.name for node in truth.nodes if not node.is_hidden}
     indexed = {}
     for item in pairs:

@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.ingest.table import MemoryTable
+from fedcausal.protocol.dictionary import Tier
 from fedcausal.protocol.settings import Knowledge, SearchSettings
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
+from tests.accuracy.test_censoring import STROKE, draw_end, draw_event_days, record_event
 
 OWN_CAUSES = {"haemoglobin": "iron", "density": "calcium", "urate": "purine"}
 EFFECTS = tuple(OWN_CAUSES)
@@ -145,18 +147,38 @@ def test_corrected_export_is_not_spent_on_the_plan_of_the_retracted_one():
     assert any("'site00' that have since been replaced or retracted" in note for note in graph.notes)
 
 
-@pytest.mark.parametrize("answered_count", [0, 1])
-def test_lost_answers_make_no_claim_stronger(answered_count):
-    history = PlanHistory(*create_study())
-    complete, roster = history.search_graph(), history.roster
+def search_without_answers(history, answered_count):
+    """Only the first `answered_count` sites keep their answers to the plan."""
+    roster = history.collect_roster()
     sites = [
         replace(site, cohorts=(replace(site.cohorts[0], query_ids=()),)) if index >= answered_count else site
         for index, site in enumerate(roster.sites)
     ]
+    return run_analysis(replace(roster, sites=tuple(sites)), (), SearchSettings(), history, DecidedTests())
 
-    graph = run_analysis(replace(roster, sites=tuple(sites)), (), SearchSettings(), history, DecidedTests())
+
+def test_moments_alone_confirm_no_effect_of_an_event_with_follow_up():
+    def generate_event(rng, row_count, site_index):
+        event = record_event(
+            "stroke", draw_event_days(rng, np.full(row_count, 0.5)), draw_end(rng, row_count)
+        )
+        return event | {"cost": add_noise(rng, 1.0 * event["stroke"])}
+
+    dictionary, tables = build_study(Case(generate_event, "", follow_ups=(STROKE,)), (60_000,) * 4, 1)
+    history = PlanHistory(replace(dictionary, tiers=(Tier("cost", 1), Tier("stroke", 0))), tables)
+
+    [answered], [unanswered] = history.search_graph().edges, search_without_answers(history, 0).edges
+
+    assert answered.status == "adjacent" and "no answered query plan" in unanswered.status_reason
+
+
+@pytest.mark.parametrize("answered_count", [0, 1])
+def test_lost_answers_make_no_claim_stronger(answered_count):
+    history = PlanHistory(*create_study())
+
+    complete, graph = history.search_graph(), search_without_answers(history, answered_count)
 
     assert list_adjacent_pairs(graph) <= list_adjacent_pairs(complete)
     reasons = [edge.status_reason for edge in graph.edges if {edge.source, edge.target} <= set(EFFECTS)]
-    assert len(reasons) == 3 and np.all(reasons)
+    assert len(reasons) == 3 and all("query plan" in reason for reason in reasons)
     assert any("'site04' have no usable answer" in note for note in graph.notes)

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.reversals import are_outcomes, needs_reversal
 from fedcausal.discovery.skeleton.term_budget import compute_term_budget, estimate_term_count
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.independence.moment.surrogate import measure_correlation_norm
@@ -27,7 +28,8 @@ def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     }
     # The sites of a partial test have excluded the products of its set.
     confirmed_pairs = {pair for pair, test in partial_tests.items() if test.verdict == Verdict.DEPENDENT}
-    pairs = evidence.lost_pairs | (_list_unplanned_pairs(evidence) if _has_spare_budget(evidence) else set())
+    has_spare_budget = _has_spare_budget(evidence)
+    pairs = evidence.lost_pairs | (_list_unplanned_pairs(evidence) if has_spare_budget else set())
     for pair in sorted(pairs):
         test = evidence.tests[pair]
         if test.verdict == Verdict.DEPENDENT:
@@ -36,9 +38,37 @@ def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             # No moment test has the learned shapes.
             is_open = evidence.summary.has_shapes(pair[0]) and pair[0] in evidence.parents[pair[1]]
         else:
-            is_open = pair in evidence.lost_pairs
+            is_open = pair in evidence.lost_pairs and test.verdict == Verdict.INCONCLUSIVE
         if is_open and not find_separating_challenge(evidence, pair):
-            yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key,))
+            code = UnresolvedReason.FEW_ANSWERS if pair in partial_tests else UnresolvedReason.NO_FAMILY
+            yield Finding(pair, code, (test.key,))
+    for pair in _list_unreversed_pairs(evidence, has_spare_budget):
+        if not find_separating_challenge(evidence, pair):
+            yield Finding(pair, UnresolvedReason.NO_FAMILY, (evidence.tests[pair].key,))
+
+
+def _list_unreversed_pairs(evidence: Evidence, has_spare_budget: bool) -> Iterator[Pair]:
+    """Yield the edges that need the family of their earlier variable, and have lost it or never had one."""
+    tester, summary = evidence.tester, evidence.summary
+    planned = {
+        (item.child, y) for item in tester.regressions.values() if item.is_challenge for y in item.tested
+    }
+    answered = {
+        (test.key.y, test.key.x)
+        for test in tester.run_tests(evidence.challenge_keys)
+        if not tester.is_partial(test.key)
+    }
+    for y, parents in evidence.parents.items():
+        for x in sorted(parents):
+            test, is_new = evidence.tests[x, y], (x, y) not in evidence.covered_pairs
+            is_expected = (x, y) in planned or (has_spare_budget and (is_new or are_outcomes(summary, x, y)))
+            if (
+                test.verdict == Verdict.DEPENDENT
+                and is_expected
+                and (x, y) not in answered
+                and needs_reversal(summary, test)
+            ):
+                yield x, y
 
 
 def _has_spare_budget(evidence: Evidence) -> bool:

@@ -31,11 +31,19 @@ def are_outcomes(summary: Summary, x: int, y: int) -> bool:
 
 
 def list_reversed_keys(tester: Tester, child: int) -> dict[int, TestKey]:
-    """Return by outcome the latest test with it as the response, and the outcome `child` as a regressor."""
-    return {
-        item.child: TestKey(child, item.child, item.members - {child}, index)
+    """Return by outcome the latest test with it as the response, and the outcome `child` as a regressor.
+
+    Of several plans' tests, the one that most cohorts have answered counts.
+    """
+    keys = [
+        (tester.coverage.measure_share(index, child, item.child), index, item)
         for index, item in (tester.regressions.items() if tester.summary.has_follow_up(child) else ())
         if item.is_challenge and child in item.tested and tester.summary.has_follow_up(item.child)
+    ]
+    return {
+        item.child: TestKey(child, item.child, item.members - {child}, index)
+        for share, index, item in sorted(keys)
+        if share
     }
 
 

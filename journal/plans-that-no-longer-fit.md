@@ -1,0 +1,54 @@
+# Plans that no longer fit
+
+[The pinned plan](pinned-plan.md) explains why a cohort answers one plan in its life. This file is about the years after that.
+
+## Problem
+
+Independent tests, by models, ran clusters through ordinary histories and compared them with the true graph and with a new run on the same records. Nine histories gave false edges with
+full support, or took sites out of all family tests ([the list](bugs/plan-that-no-longer-fits.md)). `reference` follows the cluster's plan, so no check of ours could see it.
+In each, the search used a regression only if it fitted exactly, and a moment test decided in its place. Moments lack the products of conditioners, so they joined the effects of one product.
+
+## Design
+
+| Rule | Where |
+|---|---|
+| A search has the regressions of every answered round. Hidden and later members are removed from the fit | `family/answered_rounds.py`, `skeleton/search.py` |
+| Cohorts of other plans join a test through their own regression of the same child | `family/substitutes.py` |
+| The order is that of the plan with most records. If it no longer fits, new samples serve, with a consensus that follows it wherever that needs no further edge | `order/pinning.py`, `order/anchoring.py` |
+| A test of at most half of the pair's sites, or 40% of its records, only casts doubt | `family/coverage.py`, `skeleton/evidence.py` |
+| Without a family test, the moments confirm no edge that a product of two common causes could give, and none that needs a reversed family | `checks/missing_families.py` |
+| A plan is renewed when half of the sites or records are not its sources, or a source was retracted | `searches/steps.py` |
+
+Coverage counts the cohorts that *answered*, not those that released a term. So no test of a first search is partial, whatever its noise.
+An offer shows a retraction without a new field: a refresh leaves a previous export in it, and a retraction leaves none.
+
+## Options
+
+These were compared by reasoning, unless they have numbers.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When is a plan renewed? | At half of the sites or records | At 80%, counting exports that answered without being sources: with four of six stewards early, those four would still spend a year on the old plan. At each quarter's first refresh: a steward who refreshes alone would be the only one on each plan. By age in days: a date in the plan would change the roster version of `run --seed` |
+| Does a derivation read other plans' answers? | No | As before: each plan then keeps its predecessor in every roster and bundle. That was rare at 80%, and would be the rule at 50%. The price is a follow-up that is designed from fewer answers |
+| Is a new plan's order anchored to the last? | Only for an extension, which has its base anyway | Always: the same chain of plans |
+| When does a missing family matter? | If a plan tested the pair, or had spare terms for it | Whenever the roster differs from the plan's sources: in a large study the size limit leaves clear edges to the moments, and one addition would unresolve them all |
+| How do added tiers change the order? | New samples, and an anchored consensus | The old order as a constraint of the sampler: all samples would agree, and overstate the marks |
+
+## What failed
+
+- **Using every regression was not enough.** With the effects of a product in another order, the moments propose the other effects as parents. The paid families lack those, so none fitted:
+  in a study of 8 variables, 6 pairs were `unresolved`, 2 of them true edges. The search now first asks each family whether it separates such a parent given its own members, and applies the rounds again. That left none.
+- **A first test of the missing reversal passed without its check,** because the moments' bound on censoring already covered two competing events. The test now uses an event with a continuous effect.
+
+## The oracle
+
+`python -m checker.plan_histories` draws two years of staggered refreshes, a joiner with a variable of its own, a departure and return, outages, a corrected export, tiers, a removed variable and additions.
+Each study has 40 clinical variables and 11 with a product and a season, at 8 sites with 800,000 rows. Three nights of each history are compared with the true graph, and with a new plan on the same records.
+It runs the coordinator's steps and real answers in one process. It has no populations, replicas or price table, so every export has the one-off price.
+
+## Not solved
+
+- A population's offer has no previous export, so its search cannot wait for the other stewards. The first refreshes of a year answer the old plan while they are under half.
+- A plan is not renewed by additions alone, or while under half of the sites and records ever refresh. Outdated shapes then widen the tests, and pairs become `unresolved`.
+- Two plans' learned shapes are different features, so a shape's test has only the cohorts of one plan.
+- A retraction is not recognized while the site offers no export. Other sites that refresh meanwhile answer the plan that it shaped.

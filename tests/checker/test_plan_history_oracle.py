@@ -1,0 +1,27 @@
+"""The comparison of random histories with new plans."""
+
+from collections import Counter
+
+import pytest
+
+from checker.plan_histories import compare_history, find_violations
+
+
+@pytest.mark.parametrize(
+    ("own", "expected"),
+    [
+        (Counter(confirmed=95, separated=1), []),
+        (Counter(confirmed=100, false_adjacent=2, wrong_marks=1), ["more wrong claims"]),
+        (Counter(confirmed=89), ["confirmed edges"]),
+    ],
+)
+def test_excess_of_wrong_claims_and_lack_of_edges_are_reported(own, expected):
+    violations = find_violations([(own, Counter(confirmed=100, separated=1))] * 20, 3)
+
+    assert len(violations) == len(expected) and all(map(str.__contains__, violations, expected))
+
+
+def test_history_of_two_years_ends_without_more_false_edges_than_a_new_plan():
+    own, new = compare_history((40, 4, 120_000), "development", 1, 1)
+
+    assert own["false_adjacent"] <= new["false_adjacent"] and own["confirmed"] > new["confirmed"] / 2
