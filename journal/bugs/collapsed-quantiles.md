@@ -13,4 +13,4 @@ Of 1,772 simulated marginals of sites with 1,000 to 7,000 records, 184 had a cen
 
 **Open.** The site still releases the collapsed quantiles, and builds its features from them. False tails at other small sites widen a mean's stated noise. Both need a change of the answers.
 
-**Test.** `tests/accuracy/test_small_sites.py`.
+**Test.** `tests/accuracy/test_small_sites.py`, in which `test_site_releases_no_collapsed_quantiles` is an expected failure.

@@ -14,6 +14,6 @@ A negative effect between two events is never confirmed. For a date or an outcom
 - The family of an event requires its strong risk factors.
 - The lack of fit has 0.08 of the variance that the set explains. For a date and an event it also has 0.1 of the prevalence, which covers a hidden log hazard ratio with a deviation of 1.
 
-**Cost.** One more family for each pair of joined outcomes. A protective effect of one event on another is `unresolved`, and so are most censored pairs. A plan of an earlier release lacks the reversed families until it is renewed.
+**Cost.** One more family for each pair of joined outcomes. A protective effect of one event on another is `unresolved`, and so are most censored pairs. A plan of an earlier release lacks the reversed families, and leaves a censored pair `unresolved` too.
 
 **Test.** `tests/accuracy/test_censoring.py`.

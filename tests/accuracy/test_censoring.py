@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedcausal.discovery.skeleton import round_plan
 from fedcausal.protocol.dictionary import FollowUp, Tier
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_cases import add_noise
@@ -48,6 +49,21 @@ def test_outcomes_that_death_censors_and_their_causes_get_no_edge_to_it():
 
     edges = "age>death age>stroke age>visits bmi>stroke bmi>visits"
     assert list_errors(Case(generate_columns, edges, follow_ups=(DEATH, STROKE, VISITS))) == []
+
+
+def test_plan_without_the_reversed_family_does_not_confirm_a_censored_count(monkeypatch):
+    def generate_columns(rng, row_count, site_index):
+        age = rng.normal(size=row_count)
+        death_days, study_end = draw_event_days(rng, 0.3 * np.exp(0.8 * age)), draw_end(rng, row_count)
+        end = np.minimum(death_days, study_end)
+        visits = rng.poisson(5 * np.exp(0.4 * age) * end / HORIZON).astype(float)
+        return {"age": age, "visits": visits, "visits_days": end} | record_event(
+            "death", death_days, study_end
+        )
+
+    monkeypatch.setattr(round_plan, "needs_reversal", lambda summary, test: False)
+
+    assert list_errors(Case(generate_columns, "age>death age>visits", follow_ups=(DEATH, VISITS))) == []
 
 
 @pytest.mark.parametrize("has_tiers", [True, False])

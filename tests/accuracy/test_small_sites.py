@@ -3,8 +3,10 @@
 import numpy as np
 import pytest
 
+from fedcausal.effects.cohorts import Consortium
 from fedcausal.evidence.description.results import DescriptionRequest
 from fedcausal.evidence.description.summaries import describe_variables
+from fedcausal.queries.marginal.answer import has_tied_median
 from fedcausal.simulation.reference import PooledSites, run_reference
 from testbed.accuracy_harness import Case, build_study
 
@@ -32,6 +34,14 @@ def test_small_sites_do_not_shrink_the_strength_of_an_edge(sites):
     assert len(edges) == PAIR_COUNT
     tests = [edge.weakest_test for edge in edges]
     assert [test for test in tests if not test.effect_lower < np.sqrt(0.5) < test.effect_upper] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fix changes the sites' answers")
+def test_site_releases_no_collapsed_quantiles(sites):
+    cohorts = Consortium(sites.build_summary_roster(), sites, ()).cohorts
+    marginals = [item for cohort in cohorts for item in cohort.all_marginals if item.quantiles.any()]
+
+    assert [item.variable.name for item in marginals if has_tied_median(item.quantiles)] == []
 
 
 def describe_sites(sites, **request):
