@@ -1,5 +1,6 @@
 """A damaged audit block is repaired from the other copies, and no backup omits it silently."""
 
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -9,12 +10,14 @@ from msgspec.structs import replace
 from fedcausal.api import endpoints as api
 from fedcausal.api.audit import BlockRequest, StoredBlock
 from fedcausal.coordinator.audit.backup import check_audit_trail
-from fedcausal.coordinator.audit.trail import AuditTrail
+from fedcausal.coordinator.audit.database import AuditDatabase
+from fedcausal.coordinator.audit.trail import AuditTrail, ChainWriter
 from fedcausal.coordinator.storage.backup import write_backup
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.transport.connection import Connection
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
+from tests.coordinator.test_audit import create_entry
 
 
 def run_statement(directory, statement, *parameters):
@@ -114,3 +117,11 @@ def test_row_with_a_damaged_digest_is_replaced(cluster, tmp_path, character):
         return not page.list_damaged_blocks() and digest in {block.digest for block in page.blocks}
 
     wait_until(is_repaired)
+
+
+def test_trail_of_a_killed_replica_is_intact(tmp_path):
+    with closing(AuditDatabase(tmp_path / "running")) as database:
+        database.add_blocks([ChainWriter("replica-1", "access").seal_block([create_entry()])], ())
+        shutil.copytree(tmp_path / "running", tmp_path / "audit")
+    check_audit_trail(tmp_path / "audit")
+    assert len(list_intact_digests(tmp_path)) == 1

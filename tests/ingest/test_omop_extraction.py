@@ -223,6 +223,13 @@ def test_every_aggregate_and_domain_equals_its_definition(
     assert rows == expected
 
 
+def test_death_as_the_index_event_equals_its_definition(create_database, tmp_path):
+    """No follow-up remains, so the later variables do not vary."""
+    cohort = {"index": {"domain": "death"}}
+    rows, _ = extract_rows(create_database(TABLES), tmp_path, cohort, VARIABLES)
+    assert len(rows) > 100 and rows == list(compute_expected_rows(cohort, RELEASE_DATE))
+
+
 @pytest.mark.parametrize("batch_row_count", [1, 2, 7, 1000])
 def test_pivot_does_not_depend_on_batch_boundaries(tmp_path, monkeypatch, batch_row_count):
     monkeypatch.setattr(pivot, "BLOCK_ROW_COUNT", 3)

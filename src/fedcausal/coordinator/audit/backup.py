@@ -41,10 +41,12 @@ def copy_audit_trail(connection: Connection, directory: Path) -> None:
 
 
 def check_audit_trail(directory: Path) -> None:
-    """Raise InputError unless every block is intact. It changes no file, since a backup may be read-only."""
+    """Raise InputError unless every block is intact. `directory` may be read-only."""
     path = directory / DATABASE_NAME
+    # The trail of a killed replica has its latest blocks in the write-ahead log, which `immutable` ignores.
+    option = "mode=ro" if path.with_name(f"{DATABASE_NAME}-wal").exists() else "immutable=1"
     try:
-        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?immutable=1", uri=True)) as connection:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{option}", uri=True)) as connection:
             rows = connection.execute("SELECT digest, CAST(content AS BLOB) FROM blocks")
             count = sum(StoredBlock(*row).verify_block() is None for row in rows)
             problem = f"{count} blocks differ from their digests" if count else ""
