@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedcausal.evidence.concealment import Concealment
+from fedcausal.protocol.settings import Knowledge, SearchSettings
 from testbed.accuracy_cases import add_noise, draw_binary
 from testbed.accuracy_harness import Case, find_errors, search_case
 from testbed.moment_studies import Study
@@ -150,14 +151,20 @@ def test_levels_within_the_noise_give_no_edge():
     assert find_errors(case, search_case(case, (200_000,) * 2).graph).keys() <= {"unresolved"}
 
 
-def test_level_that_one_site_uses_separates_no_edge():
+@pytest.mark.parametrize(("user_count", "is_set_held"), [(1, True), (1, False), (2, False)])
+def test_level_that_few_sites_use_separates_no_edge(user_count, is_set_held):
+    """Unless `is_set_held`, the sites that use the effective level lack `age`, the other cause."""
+
     def generate_columns(rng, row_count, site_index):
-        treatments = rng.choice(3, row_count, p=[0.55, 0.45, 0] if site_index else [0.4, 0.3, 0.3])
-        return {"treatment": treatments, "crp": add_noise(rng, -0.8 * (treatments == 2))}
+        is_user, age = site_index < user_count, rng.normal(size=row_count)
+        treatments = rng.choice(3, row_count, p=[0.4, 0.3, 0.3] if is_user else [0.55, 0.45, 0])
+        columns = {"treatment": treatments, "crp": add_noise(rng, 0.5 * age - 0.8 * (treatments == 2))}
+        return columns | ({"age": age} if is_set_held or not is_user else {})
 
-    case = Case(generate_columns, "treatment>crp", {"treatment": ("categorical", 3)})
+    case = Case(generate_columns, "treatment>crp age>crp", {"treatment": ("categorical", 3)})
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("age", "treatment"), ("crp",))))
 
-    assert "missed" not in find_errors(case, search_case(case, (100_000,) * 3).graph)
+    assert "missed" not in find_errors(case, search_case(case, (50_000,) * 6, settings=settings).graph)
 
 
 def test_cancellation_at_two_of_three_sites_separates_no_edge():
