@@ -46,6 +46,17 @@ These were compared by reasoning, unless they have numbers.
 Each study has 40 clinical variables and 11 with a product and a season, at 8 sites with 800,000 rows. Three nights of each history are compared with the true graph, and with a new plan on the same records.
 It runs the coordinator's steps and real answers in one process. It has no populations, replicas or price table, so every export has the one-off price.
 
+With `--generator held_out`, on seeds that were not used before. Each cell has the histories' total, and then that of the new plans.
+
+| Code | Seeds | True `adjacent` edges | False `adjacent` edges | Clear edges `separated` | Wrong marks | `unresolved` pairs | Verdict |
+|---|---|---|---|---|---|---|---|
+| 0.10.0 | 101 to 108 | 2,607; 2,686 | **23**; 3 | 7; 3 | 0; 2 | 743; 634 | Fails: 22 more wrong claims, with an error of 8.8 |
+| This design | 101 to 108 | 2,620; 2,642 | 4; 3 | 7; 2 | 0; 0 | 718; 672 | |
+| This design | 101 to 120 | 6,531; 6,616 | 6; 4 | 16; 8 | 4; 4 | 1,706; 1,551 | Passes: 10 more, with an error of 6.0 |
+
+The limit is two errors, so the pass is narrow, and a small excess of separations is not excluded. Seven of the ten come from two histories. There, each such pair is `unresolved` under the new plan,
+by a challenge, an undefined test or a bound, and one pair counts in three nights. The last two rows also have the other changes to the method of that time, on both sides.
+
 ## Not solved
 
 - A population's offer has no previous export, so its search cannot wait for the other stewards. The first refreshes of a year answer the old plan while they are under half.
