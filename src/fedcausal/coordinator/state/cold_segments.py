@@ -27,10 +27,25 @@ def _classify_evidence(study: State) -> Iterator[tuple[bool, list[str]]]:
         for name, site in study.sites.items()
         if site.offer
     }
+    # By population and site: the highest cohort number in any roster.
+    used_numbers: dict[tuple[str, str], int] = {}
+    for roster in study.rosters.values():
+        for name, (_, last) in roster.cohort_ranges.items():
+            key = roster.population_name, name
+            used_numbers[key] = max(last, used_numbers.get(key, -1))
     newest_numbers = {name: max(numbers, default=-1) for name, numbers in offered_numbers.items()}
+
+    def may_recur(roster: RosterState) -> bool:
+        """A site numbers the cohorts of all populations in one sequence, so a later one can be another's."""
+        return all(
+            last >= newest_numbers.get(name, -1)
+            or (last in offered_numbers[name] and last == used_numbers[roster.population_name, name])
+            for name, (_, last) in roster.cohort_ranges.items()
+        )
+
     range_maps = [plans.inputs.cohort_ranges for plans in study.list_plan_states()]
     for version, roster in study.rosters.items():
-        is_needed = version in versions or _may_recur(roster, newest_numbers)
+        is_needed = version in versions or may_recur(roster)
         yield is_needed, roster.test_segments
         if is_needed:
             range_maps += [roster.cohort_ranges, roster.plan_inputs.cohort_ranges]
@@ -52,8 +67,3 @@ def _list_results(search: SearchRecord) -> list[str]:
     if search.publication is None:
         return []
     return [search.publication.graph_digest, *(item.digest for item in search.publication.explanations)]
-
-
-def _may_recur(roster: RosterState, newest_numbers: dict[str, int]) -> bool:
-    """A new search can get the same roster until one of its sites offers a later cohort."""
-    return all(last >= newest_numbers.get(name, -1) for name, (_, last) in roster.cohort_ranges.items())
