@@ -19,10 +19,20 @@ REPLICA_DECODER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(Task | R
 
 
 class FrameStream:
-    """Its methods raise `EOFError` or `OSError` once the connection has ended."""
+    """Its methods raise `EOFError` or `OSError` once the connection has ended.
 
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._reader, self._writer = reader, writer
+    With `idle_timeout`, a read raises `TimeoutError` after that many seconds without a byte.
+    """
+
+    def __init__(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, idle_timeout: float | None = None
+    ) -> None:
+        self._reader, self._writer, self._idle_timeout = reader, writer, idle_timeout
+
+    def send_keepalive(self) -> None:
+        """Send an empty frame, which the peer skips."""
+        if not self._writer.is_closing():
+            self._writer.write(HEADER.pack(0, 0))
 
     async def send_frame(self, message: Message, attachment: bytes = b"") -> None:
         self._writer.write(messages.encode_frame_head(message, len(attachment)))
@@ -31,9 +41,23 @@ class FrameStream:
         await self._writer.drain()
 
     async def receive_frame(self, decoder: msgspec.msgpack.Decoder[Any]) -> tuple[Any, bytes]:
-        message_size, attachment_size = HEADER.unpack(await self._reader.readexactly(HEADER.size))
-        message = decoder.decode(await self._reader.readexactly(message_size))
-        return message, await self._reader.readexactly(attachment_size)
+        message_size = attachment_size = 0
+        while not (message_size or attachment_size):
+            message_size, attachment_size = HEADER.unpack(await self._read_bytes(HEADER.size))
+        message = decoder.decode(await self._read_bytes(message_size))
+        return message, await self._read_bytes(attachment_size)
+
+    async def _read_bytes(self, byte_count: int) -> bytes:
+        if self._idle_timeout is None:
+            return await self._reader.readexactly(byte_count)
+        chunks = []
+        while byte_count:
+            async with asyncio.timeout(self._idle_timeout):
+                chunks.append(await self._reader.read(byte_count))
+            if not chunks[-1]:
+                raise EOFError("the connection has ended")
+            byte_count -= len(chunks[-1])
+        return b"".join(chunks)
 
     async def exchange_frames(self, message: Message) -> tuple[Any, bytes]:
         """Send a task or a reply, and return the worker's next message."""

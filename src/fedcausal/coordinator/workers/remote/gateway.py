@@ -22,7 +22,7 @@ from typing import Any
 import distributed
 import msgspec
 
-from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers import liveness, messages
 from fedcausal.coordinator.workers.main import exit_with_parent
 from fedcausal.coordinator.workers.remote import session
 from fedcausal.coordinator.workers.remote.credential import PoolCredential, read_pool_credential
@@ -183,12 +183,14 @@ class Gateway:
         priority = 0 if isinstance(task, messages.RunSearch) else 1
         machine, stream, future = await self._open_session(addresses, priority)
         machine.streams.add(stream)
+        keepalives = asyncio.create_task(_send_keepalives(stream))
         try:
             message, result = await _relay_calls(task, stream, replica, replies)
         except (EOFError, OSError, msgspec.DecodeError, _SessionError) as error:
             description = f"its connection failed ({type(error).__name__}: {error})"
             message, result = messages.encode_failure(messages.WorkerStarvedError(description)), b""
         finally:
+            keepalives.cancel()
             machine.streams.remove(stream)
             stream.abort()
         if isinstance(message, messages.Failure):
@@ -205,6 +207,17 @@ class Gateway:
         with suppress(TimeoutError):
             await distributed.wait(future, timeout=_POLL_INTERVAL)
         return message, result
+
+
+async def _send_keepalives(machine: FrameStream) -> None:
+    """End the session if the replica, which is the parent process, stops while this one runs."""
+    stall = asyncio.create_task(liveness.wait_for_stall(os.getppid(), liveness.MAX_IDLE_CHECK_COUNT))
+    try:
+        while not (await asyncio.wait([stall], timeout=session.KEEPALIVE_INTERVAL))[0]:
+            machine.send_keepalive()
+    finally:
+        stall.cancel()
+    machine.abort()
 
 
 async def _relay_calls(

@@ -70,23 +70,36 @@ class _Session:
     def __init__(self, stream: FrameStream, cache: SegmentCache) -> None:
         self._stream, self._cache = stream, cache
         self._replies: asyncio.Queue[tuple[messages.Reply, bytes]] = asyncio.Queue(1)
+        self._has_outcome = False
 
     async def serve_task(self, pool: WorkerPool) -> None:
         """The end of the connection cancels the task at once, which kills its worker."""
         task, _ = await self._stream.receive_frame(REPLICA_DECODER)
         async with asyncio.TaskGroup() as group:
+            # It ends when the gateway has the outcome and closes the connection, or after the idle timeout.
             receiver = group.create_task(self._receive_replies())
             outcome: messages.Message
             try:
                 outcome, result = messages.Success(), await pool.run_task(task, self._forward_call)
             except FedcausalError as error:
                 outcome, result = messages.encode_failure(error), b""
-            receiver.cancel()
-        await self._stream.send_frame(outcome, result)
+            self._has_outcome = True
+            # A call that failed can leave replies, which must not block the receiver.
+            with suppress(asyncio.QueueEmpty):
+                self._replies.get_nowait()
+            sender = group.create_task(self._stream.send_frame(outcome, result))
+            await receiver
+            sender.cancel()
 
     async def _receive_replies(self) -> None:
-        while True:
-            await self._replies.put(await self._stream.receive_frame(REPLICA_DECODER))
+        try:
+            while True:
+                reply = await self._stream.receive_frame(REPLICA_DECODER)
+                if not self._has_outcome:
+                    await self._replies.put(reply)
+        except (EOFError, OSError):
+            if not self._has_outcome:
+                raise
 
     async def _call_replica(self, call: messages.Call, attachment: bytes = b"") -> list[str]:
         await self._stream.send_frame(call, attachment)
@@ -171,7 +184,7 @@ class Agent:
             streams = await asyncio.open_connection(
                 ticket.host, ticket.port, ssl=self._context, limit=BUFFER_BYTES
             )
-        stream = FrameStream(*streams)
+        stream = FrameStream(*streams, session.IDLE_TIMEOUT)
         try:
             await stream.send_frame(SessionStart(ticket.token, self._address))
             # The gateway closes a probe, and a repeated ticket, without a task.
@@ -179,7 +192,7 @@ class Agent:
                 await _Session(stream, self._cache).serve_task(self._pool)
         finally:
             self._last_task_time = time.monotonic()
-            stream.close()
+            stream.abort()
 
 
 async def run_session(host: str, port: int, token: str) -> None:

@@ -22,6 +22,9 @@ from fedcausal.runtime.json_logging import configure_json_logging
 # A machine announces its release as a Dask resource with this prefix.
 RELEASE_PREFIX = "fedcausal "
 CONNECT_TIMEOUT = 10.0
+# A gateway sends keepalives while its replica runs. A machine ends a session that is silent for longer.
+KEEPALIVE_INTERVAL = 1.0
+IDLE_TIMEOUT = 10.0
 _DASK_SETTINGS = {
     # Dask's HTTP servers have no authentication.
     "distributed.scheduler.http.routes": [],
