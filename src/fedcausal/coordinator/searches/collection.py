@@ -26,7 +26,11 @@ from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.roster import ExcludedSite
 
 _MIN_CHECK_INTERVAL = 0.02
+# For each waiting search or fit, and for all together.
 _MAX_CHECK_INTERVAL = 0.5
+_MAX_SHARED_CHECK_INTERVAL = 10.0
+# For each waiting search or fit: seconds between its tests of whether the pending sites have answered.
+_POLL_INTERVAL = 0.002
 
 # A cohort id, and the ids of queries that are requested together.
 DemandKey = tuple[str, tuple[str, ...]]
@@ -53,10 +57,15 @@ class AnswerCollector:
     """A failure is not final: a site that answers late becomes ready again."""
 
     def __init__(
-        self, store: Store, service: SiteService, site_timeout: float | None, requester: Requester
+        self,
+        store: Store,
+        service: SiteService,
+        site_timeout: float | None,
+        requester: Requester,
+        is_official: bool = False,
     ) -> None:
         """Without `site_timeout`, a site's connection decides too, and not only its progress."""
-        self._requester = requester
+        self._requester, self._is_official = requester, is_official
         self._store = store
         self._service = service
         self.queues = service.queues
@@ -87,15 +96,25 @@ class AnswerCollector:
             ]
             await self.wait_for_next_check(check_started_at, pending_names)
 
-    async def wait_for_next_check(self, check_started_at: float, pending_names: Sequence[str]) -> None:
-        """Give checks a tenth of the event loop's time, but return once `pending_names` have answered."""
-        now = time.monotonic()
-        deadline = now + min(10 * (now - check_started_at), _MAX_CHECK_INTERVAL)
-        await asyncio.sleep(_MIN_CHECK_INTERVAL)
-        while time.monotonic() < deadline and not (
-            pending_names and all(map(self._has_answered, pending_names))
-        ):
-            await asyncio.sleep(_MIN_CHECK_INTERVAL)
+    async def wait_for_next_check(
+        self, check_started_at: float, pending_names: Sequence[str], min_interval: float = _MIN_CHECK_INTERVAL
+    ) -> None:
+        """Return once `pending_names` have answered, or the next check is due.
+
+        The checks of all official searches share a tenth of the event loop's time, and so do all others.
+        """
+        started_at, counts = time.monotonic(), self._service.waiting_counts
+        interval = min(10 * (started_at - check_started_at), _MAX_CHECK_INTERVAL)
+        counts[self._is_official] += 1
+        try:
+            await asyncio.sleep(min_interval)
+            while not (pending_names and all(map(self._has_answered, pending_names))):
+                waiting_count = counts[self._is_official]
+                if time.monotonic() >= started_at + min(waiting_count * interval, _MAX_SHARED_CHECK_INTERVAL):
+                    return
+                await asyncio.sleep(max(_MIN_CHECK_INTERVAL, waiting_count * _POLL_INTERVAL))
+        finally:
+            counts[self._is_official] -= 1
 
     def _has_answered(self, site: str) -> bool:
         demands = self._demands[site].values()

@@ -84,7 +84,7 @@ class Preparation:
                     resume_at = None
                     if not grace_period.site_names:
                         await pause_search(failure, self._list_unavailable_sites(assessment))
-                    await asyncio.sleep(_RETRY_INTERVAL)
+                    await self._collector.wait_for_next_check(check_started_at, (), _RETRY_INTERVAL)
                     continue
                 now = self._collector.get_time()
                 resume_at = resume_at or now + min(_RESUME_DELAY, self._collector.site_timeout)
@@ -97,7 +97,7 @@ class Preparation:
                     if is_paused:
                         await self._writer.commit(ResumeSearch(self._search_id))
                     if self._may_preempt_official_search(assessment):
-                        await asyncio.sleep(_RETRY_INTERVAL)
+                        await self._collector.wait_for_next_check(check_started_at, (), _RETRY_INTERVAL)
                         continue
                     self._tracker.update_progress(phase="planning", sources_version=assessment.roster.version)
                     derivation = self._planner.derive_round(

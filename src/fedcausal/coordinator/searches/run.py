@@ -56,7 +56,9 @@ class SearchRun:
         self._site_service, self._search_id = site_service, search_id
         requester = self._store.state.get_search(search_id).build_requester()
         site_timeout = self._status.settings.site_timeout or services.default_site_timeout
-        self._collector = AnswerCollector(self._store, site_service, site_timeout, requester)
+        self._collector = AnswerCollector(
+            self._store, site_service, site_timeout, requester, self._status.settings.kind == "official"
+        )
         self._tracker = ProgressTracker(writer, search_id)
         self._preparation = Preparation(services, writer, self._collector, planner, self._tracker, search_id)
         self._retries = RetryPolicy()

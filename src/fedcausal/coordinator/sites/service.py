@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -94,6 +94,8 @@ class SiteService:
             for name, site in writer.store.state.sites.items()
         )
         self.uploads = Uploads()
+        # The searches and fits that wait for their next check of the sites, by whether they are official.
+        self.waiting_counts: Counter[bool] = Counter()
         self._quota = quota
         self._writer, self._store = writer, writer.store
         self._ledgers = ledgers
