@@ -24,6 +24,9 @@ from fedcausal.protocol.tester import NO_VARIABLE, Correlations
 _MIN_RESIDUAL_Z = 3.5
 # A site has half of the full weight if a residual of this variance equals its errors.
 _TYPICAL_VARIANCE = 0.02
+# For each degree of freedom. With less, a profile is noise, and an error in that noise's variance would count
+# as a residual with many times the variance of its variable.
+_MIN_INFORMATION = 2.0
 
 
 class ProfileResiduals(NamedTuple):
@@ -79,6 +82,7 @@ class SiteProfiles:
 
 def select_profiles(profiles: Sequence[WeightedProfile], signs: Floats) -> SiteProfiles:
     """`signs` is as in `measure_residuals`."""
+    profiles = [item for item in profiles if item.information > _MIN_INFORMATION * item.degrees_of_freedom]
     columns = measure_residuals(profiles, signs).rows
     is_kept = columns != NO_VARIABLE
     kept = [item._replace(values=item.values[:, is_kept], gains=item.gains[is_kept]) for item in profiles]
