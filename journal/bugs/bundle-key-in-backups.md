@@ -16,3 +16,5 @@ the plain key, because release 0.4.0 must be able to restore it. Only a new clus
 **Test.** `test_backup_holds_the_bundle_key_only_for_the_authority`. `test_bundle_signed_by_a_removed_replica_is_not_verified` is an expected failure.
 
 **Release 0.7.0** takes up what this note leaves open: see [What a cut-off or removed replica can still do](../keys-of-former-replicas.md).
+
+**Open in 0.11.0.** The upgrade from state format 4 keeps the key, until the first removal or restore. `test_key_in_a_backup_of_state_format_4_signs_no_bundle_after_the_upgrade` in `tests/coordinator/test_open_bugs.py` is an expected failure.

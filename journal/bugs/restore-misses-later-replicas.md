@@ -10,3 +10,5 @@ Found by an independent test of the operator's tools, by a model.
 A replica that none of these files names is still not found.
 
 **Test.** `test_restore_is_refused_while_a_replica_from_after_the_backup_runs` in `tests/coordinator/test_revoked_access.py`.
+
+**Open.** For the replica that no file names, `test_restore_is_refused_while_a_replica_that_no_local_file_names_runs` in `tests/coordinator/test_open_bugs.py` is an expected failure.

@@ -20,3 +20,5 @@ even to a replica without a quorum. An expiring proof of membership would end th
 **Tests.** `test_new_credential_sends_no_token_to_a_removed_key` and `test_operator_sends_no_token_to_the_key_that_it_has_removed`; the open case is `test_earlier_credential_sends_no_token_to_a_removed_key`.
 
 **Release 0.7.0** takes up what this note leaves open: see [What a cut-off or removed replica can still do](../keys-of-former-replicas.md).
+
+**Open in 0.11.0.** Browsers, HTTP scripts and credentials from before state format 7 still send the token itself. `test_unrotated_token_is_not_sent_to_a_removed_key` in `tests/coordinator/test_open_bugs.py` is an expected failure.

@@ -28,3 +28,6 @@ invalid bytes would make distinct binary identifiers equal, so `invalid_bytes.py
 **Tests.** `test_code_near_real_values_or_in_every_row_is_refused` and the two after it in `tests/ingest/test_misreads.py`. The open case is an expected failure.
 
 **Open: a small code beside a short scale,** such as 9 beside 1 to 5. Doses of 1 to 5 and 9 have the same bytes, so only a declared bound tells them apart. The same file has the expected failure.
+
+**Open in 0.11.0.** `tests/ingest/test_open_bugs.py` now has the expected failures: a truncated text file and a few zero-filled rows without a checksum, 0 beside small amounts, and a rare 999 inside the range.
+9 beside 1 to 5 is refused, [even if it is real](valid-exports-resemble-faults.md).

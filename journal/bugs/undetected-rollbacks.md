@@ -32,3 +32,6 @@ So any rule either loses the entry, or stops that history too. Let A and B confi
 **Test.** `test_confirmed_entry_survives_the_loss_of_every_reachable_copy` is expected to fail for the first three cases.
 
 **Release 0.7.0** takes up what this note leaves open: see [Sites and clients witness the log](../witnessed-log-positions.md).
+
+**Open in 0.11.0.** The expected failure above became a test of the witnesses. The losses themselves remain. `test_no_entry_replaces_a_confirmed_one_whose_holders_are_lost` and `test_forced_removal_of_running_replicas_does_not_split_the_cluster` in `tests/replication/test_open_bugs.py` are expected failures.
+Until a witness connects, a rolled-back cluster accepts a second search under a lost id: `test_rolled_back_cluster_refuses_the_id_of_a_lost_search` in `tests/coordinator/test_open_bugs.py` is an expected failure. The removed replicas with old disks have no test.

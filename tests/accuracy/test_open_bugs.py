@@ -1,0 +1,59 @@
+"""Open bugs of the method. Each has a file in journal/bugs/."""
+
+import numpy as np
+
+from testbed.accuracy_cases import add_noise, hide_values
+from testbed.accuracy_harness import Case, find_errors, search_case
+from testbed.moment_studies import Study
+from tests.support.open_bugs import check_promise, mark_open_bug
+
+
+def check_no_false_edge(case):
+    false_edges = find_errors(case, search_case(case, (50_000,) * 3).graph).get("false")
+    check_promise(not false_edges, f"{false_edges} are adjacent")
+
+
+@mark_open_bug("the complete cases are selected on both variables")
+def test_completeness_that_depends_on_both_variables_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        x, y = rng.normal(size=(2, row_count))
+        return {"x": x, "y": hide_values(y, x + y > 0.5)}
+
+    check_no_false_edge(Case(generate_columns, ""))
+
+
+@mark_open_bug("no term of a test is a product of three conditioners")
+def test_shared_interaction_of_three_variables_gives_no_false_edge():
+    def generate_columns(rng, row_count, site_index):
+        a, b, c = rng.normal(size=(3, row_count))
+        return {"a": a, "b": b, "c": c} | {name: add_noise(rng, a + b + c + a * b * c) for name in "xy"}
+
+    check_no_false_edge(Case(generate_columns, "a>x b>x c>x a>y b>y c>y"))
+
+
+@mark_open_bug("the partial correlations of a clique shrink with its size")
+def test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_their_pairs():
+    def generate_columns(rng, row_count, site_index):
+        factor = rng.normal(size=row_count)
+        return {f"v{index:02}": add_noise(rng, factor) for index in range(50)}
+
+    graph = search_case(Case(generate_columns, ""), (20_000,) * 2).graph
+    pair_count = 50 * 49 // 2
+    check_promise(
+        len(graph.separated) <= pair_count / 100,
+        f"{len(graph.separated)} of {pair_count} pairs are separated",
+    )
+
+
+@mark_open_bug("a moment test's interval omits the variance between sites")
+def test_moment_interval_covers_the_mean_of_differing_site_effects():
+    def is_mean_covered(seed):
+        rng, sites = np.random.default_rng(seed), []
+        for correlation in rng.normal(0.3, 0.1, 6):
+            x, noise = rng.normal(size=(2, 20_000))
+            sites.append({"x": x, "y": correlation * x + np.sqrt(1 - correlation**2) * noise})
+        summary = Study(sites, noise_seed=seed).summarize_test("x", "y")
+        return summary.effect_lower <= 0.3 <= summary.effect_upper
+
+    covered_count = sum(map(is_mean_covered, range(20)))
+    check_promise(covered_count >= 16, f"{covered_count} of 20 intervals cover the mean correlation 0.3")
