@@ -195,3 +195,10 @@ def test_independent_causes_of_two_effects_are_not_adjacent(seed):
     case = Case(generate_columns, "a>c b>c a>d b>d a>e", {"e": ("ordinal", 4)})
 
     assert find_errors(case, search_case(case, (100_000,) * 3, seed).graph).keys() <= {"unresolved"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other site can contradict the effect")
+def test_error_at_the_only_sites_with_power_gives_no_edge():
+    case = create_assay_case(2)
+
+    assert "false" not in find_errors(case, search_case(case, (300_000,) * 2 + (2_000,) * 6).graph)
