@@ -115,20 +115,26 @@ def test_site_that_keeps_its_export_keeps_the_families_of_its_own_variables():
     assert graph.outside_contributors == tuple(names)
 
 
-def test_dependence_at_the_only_site_of_an_extension_is_no_edge():
+def test_dependence_at_the_only_site_of_an_extension_decides_no_pair():
     def generate_drift(rng, row_count, site_index):
         drift = 0.6 * rng.normal(size=row_count) * (site_index == 6)
         columns = {name: add_noise(rng, drift) for name in ("albumin", "ferritin", "sodium")}
+        # Without an edge, the first plan would have no query, and all sites would answer the extension.
+        for index in range(8):
+            columns[f"cause{index}"] = rng.normal(size=row_count)
+            columns[f"effect{index}"] = add_noise(rng, 0.4 * columns[f"cause{index}"])
         return columns | ({"frailty": rng.normal(size=row_count)} if site_index == 6 else {})
 
-    case = Case(generate_drift, "")
-    dictionary, tables = build_study(case, (*[50_000] * 6, 70_000), 1)
+    case = Case(generate_drift, " ".join(f"cause{index}>effect{index}" for index in range(8)))
+    dictionary, tables = build_study(case, (*[100_000] * 6, 140_000), 1)
     history = PlanHistory(dictionary, tables)
     history.collect_roster(failed_names=["site06"])
 
     graph = history.search_graph()
 
     assert history.roster.plan.base and find_errors(case, graph).keys() <= {"unresolved"}
+    edges = [edge for edge in graph.edges if edge.source in ("albumin", "ferritin")]
+    assert {(edge.adjusted_test or edge.weakest_test.key).method for edge in edges} <= {"moment"}
 
 
 def test_corrected_export_is_not_spent_on_the_plan_of_the_retracted_one():
