@@ -402,8 +402,10 @@ def test_site_reads_what_its_stored_offer_permits(create_site):
         return decode_message(site.connection.send_request("GET", CONSENT_PATH).content, Consent)
 
     site = create_site(create_table(0, variable_names=DICTIONARY.names[1:]))
-    assert read_consent() == Consent((), False)
+    nothing = Consent((), False, cohort_ids=(), study_names=("default",))
+    assert read_consent() == nothing
     site.send_offer()
-    assert read_consent() == Consent(tuple(sorted(DICTIONARY.names[1:])), True)
+    names, cohort_ids = tuple(sorted(DICTIONARY.names[1:])), tuple(site.answerers)
+    assert read_consent() == Consent(names, True, cohort_ids=cohort_ids, study_names=("default",))
     site.send_offer("not_approved", allows_evidence_bundles=False)
-    assert read_consent() == Consent((), False)
+    assert read_consent() == nothing
