@@ -1,10 +1,14 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from fedcausal.client import Client
+from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.simulation.local_cluster import create_local_cluster
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import PooledSites, open_tables, run_reference
@@ -47,6 +51,20 @@ def wait_for_decided_tests(client, search_id, leader):
         time.sleep(0.02)
 
 
+def read_tests_from_follower(cluster, leader, roster_version):
+    """The leader replaces a stalled worker, so its workers are stopped repeatedly until the read ends."""
+    follower = next(node for node in cluster.replicas.values() if node is not leader)
+    credential = replace(
+        cluster.read_credential(), urls=(read_replica_settings(follower.directory).address.url,)
+    )
+    with Client(credential, OUTAGE_TIMEOUT) as client, ThreadPoolExecutor(1) as executor:
+        page = executor.submit(client.list_tests, roster_version, limit=10_000)
+        while not page.done():
+            signal_workers(leader, signal.SIGSTOP)
+            time.sleep(0.02)
+    return page.result().tests
+
+
 def test_search_survives_the_loss_of_its_leader(tmp_path):
     study = open_study(create_study(tmp_path / "study", "combined", 0, 4, 60, 1_000_000))
     with (
@@ -58,10 +76,10 @@ def test_search_survives_the_loss_of_its_leader(tmp_path):
         wait_until(lambda: client.get_search(search_id).state == "running", OUTAGE_TIMEOUT)
         leader = wait_until(cluster.find_leader)
         roster_version = wait_for_decided_tests(client, search_id, leader)
+        tests_before = read_tests_from_follower(cluster, leader, roster_version)
+        assert len(tests_before) > 2000
         leader.kill()
         killed_at = time.time()
-        tests_before = client.list_tests(roster_version, limit=10_000).tests
-        assert len(tests_before) > 2000
         status = client.wait_for_search(search_id)
         graph = client.get_graph(search_id).document
         assert status.finished_at > killed_at

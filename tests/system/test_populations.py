@@ -110,10 +110,14 @@ def test_population_from_its_definition_to_a_verified_hazard_ratio(deployment, s
     assert "at most rho 0.0299" in run_analyst_command(deployment, *submit, "--dry-run")
 
     results = tmp_path / "results"
+    # The search cannot finish while site1 is paused, so the faults follow site0's first charge.
+    deployment.cluster.sites["site1"].pause()
     client.submit_search(search_id="first", population="older_diabetics")
     wait_until(lambda: list_spent_rhos(client) != initial_rhos)
+    assert not client.get_search("first").finished_at
     deployment.kill_replicas()
     deployment.cluster.sites["site0"].kill()
+    deployment.cluster.sites["site1"].resume()
     deployment.start_replicas()
     deployment.start_sites()
     run_analyst_command(deployment, *submit, "--id", "first", "-o", results)

@@ -98,12 +98,16 @@ def test_two_studies_share_one_budget_under_faults(deployment, renal_directory, 
         assert "the coordinator has confirmed it" in output
 
     # Both studies use one search id, and lose the leader and a site while they are charged.
+    # Neither search can finish while site1 is paused.
     entry_count = bob.list_sites()[0].ledger_entry_count
+    nodes["site1"].pause()
     for client in (alice, bob):
         client.submit_search(search_id="nightly")
     wait_until(lambda: bob.list_sites()[0].ledger_entry_count > entry_count)
+    assert not any(client.get_search("nightly").finished_at for client in (alice, bob))
     wait_until(deployment.cluster.find_leader).kill()
     nodes["site0"].kill()
+    nodes["site1"].resume()
     shutil.rmtree(nodes["site0"].directory / "further-studies")
     shutil.rmtree(nodes["site0"].directory / "state")
     deployment.start_replicas()
