@@ -20,14 +20,16 @@ from checker.serving.load import Load
 from checker.serving.record import POPULATIONS, SEARCH_ID, SITES, STUDIES, Interval, ServingRecord
 from checker.wire import Json
 from fedcausal.client import Client
+from fedcausal.privacy.round_prices import get_round_price
+from fedcausal.protocol.epochs import PLAN_ROUNDS
 from fedcausal.simulation.local_cluster import LocalCluster
 from fedcausal.simulation.node import Node
 
 _READER_COUNT = 12
 _MAX_LISTED_COUNT = 20
 _SEARCH_TIMEOUT = 400.0
-# A yearly export, a further study, and one price for both strata.
-_EXPECTED_RHO = 0.125 + 0.03 + 0.03
+# The prices of a yearly export, and of an export of a further study or a population.
+_YEARLY_RHO, _FURTHER_RHO = 0.125, 0.03
 _SEARCHES = [(study, SEARCH_ID) for study in STUDIES] + [("default", name) for name in POPULATIONS]
 
 app = typer.Typer(help=__doc__, no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -99,6 +101,20 @@ def _run_search(directory: Path, study: str, search_id: str) -> None:
             time.sleep(0.5)
 
 
+def _compute_planned_rho(directory: Path, study: str, search_id: str) -> float:
+    """Return the export's price, less each round that has no query. A population has no schedule."""
+    with contextlib.closing(Client(directory / "credentials" / "admin.json", study=study)) as client:
+        roster = client.get_roster(search_id)
+    noise_plan = roster.sites[0].cohorts[0].noise_plan
+    rounds = zip(PLAN_ROUNDS, roster.plan.rounds if roster.plan else (), strict=True)
+    unpaid_rounds = [name for name, item in rounds if not item.has_query]
+    if search_id in POPULATIONS:
+        unpaid_rounds.append("schedule")
+    rho = _YEARLY_RHO if (study, search_id) == ("default", SEARCH_ID) else _FURTHER_RHO
+    prices = (get_round_price(noise_plan.price, name, noise_plan.min_record_count) for name in unpaid_rounds)
+    return rho - sum(price.rho for price in prices)
+
+
 def _check_run(directory: Path, seed: int, record: ServingRecord) -> Iterator[str]:
     yield from promises.check_access(record)
     yield from promises.check_responses(record)
@@ -107,8 +123,11 @@ def _check_run(directory: Path, seed: int, record: ServingRecord) -> Iterator[st
     )
     (directory / "audit.json").write_text(trail)
     yield from promises.check_audit_trail(record, json.loads(trail))
+    # Both strata together cost one price.
+    expected_rho = sum(_compute_planned_rho(directory, study, SEARCH_ID) for study in STUDIES)
+    expected_rho += max(_compute_planned_rho(directory, "default", name) for name in POPULATIONS)
     with contextlib.closing(Client(directory / "credentials" / "admin.json")) as client:
-        yield from promises.check_spending(msgspec.to_builtins(client.list_sites()), _EXPECTED_RHO)
+        yield from promises.check_spending(msgspec.to_builtins(client.list_sites()), expected_rho)
     for study, search_id in _SEARCHES:
         output = directory / "results" / f"{study}-{search_id}"
         options = ["--roster-from", output, "--seed", seed, "--no-report", "-o", output / "reference"]

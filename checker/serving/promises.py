@@ -3,6 +3,7 @@
 import base64
 import gzip
 import io
+import math
 import re
 import zipfile
 from collections import Counter, defaultdict
@@ -13,7 +14,7 @@ from checker.wire import Json
 
 # A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
 _AUDIT_WINDOW = 1.0
-_FOLLOW_UP_SHARE = 0.15
+_RHO_TOLERANCE = 1e-6
 _GZIP_PATTERN = re.compile(rb"H4sI[A-Za-z0-9+/]+=*")
 # With this many digits, a number identifies one statistic.
 _STATISTIC_PATTERN = re.compile(rb'"(?:statistic|p_value|log_p_value|effect\w*|estimate)":(-?\d+\.\d{6,})')
@@ -105,11 +106,10 @@ def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
             yield f"{key} has {entries[key]} audit entries, expected {required[key]} to {permitted[key]}"
 
 
-def check_spending(sites: list[Json], price: float) -> Iterator[str]:
-    """A site pays less than `price` only for a follow-up round without families."""
+def check_spending(sites: list[Json], expected_rho: float) -> Iterator[str]:
     for site in sites:
-        if not (1 - _FOLLOW_UP_SHARE) * price <= site["spent_rho"] <= price:
-            yield f"site {site['name']} has spent rho {site['spent_rho']}, for a price of {price}"
+        if not math.isclose(site["spent_rho"], expected_rho, abs_tol=_RHO_TOLERANCE):
+            yield f"site {site['name']} has spent rho {site['spent_rho']}; expected {expected_rho}"
 
 
 def expand_body(body: bytes) -> bytes:

@@ -56,3 +56,8 @@ def test_only_a_read_just_before_a_crash_may_lack_its_audit_entry(entry_count, i
         "records": [entry | {"path": f"{GRAPH[1]} (study renal)"}, *[entry] * entry_count],
     }
     assert bool(list(promises.check_audit_trail(build_record(), trail))) == is_reported
+
+
+def test_spending_that_differs_from_the_planned_rounds_is_reported():
+    sites = [{"name": name, "spent_rho": rho} for name, rho in (("a", 0.18), ("b", 0.1799), ("c", 0.1801))]
+    assert [text.split()[1] for text in promises.check_spending(sites, 0.18)] == ["b", "c"]
