@@ -30,6 +30,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [coordinator-process-model](coordinator-process-model.md) | Where the coordinator computes |
 | [coordinator-speed](coordinator-speed.md) | The speed and memory of planning and searching |
 | [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
+| [date-shapes](date-shapes.md) | Shapes of dates at sites that differ |
 | [decided-tests](decided-tests.md) | Finding a decided test by key |
 | [effect-tails](effect-tails.md) | Tails that a marginal invents, omits or suppresses |
 | [end-to-end-speed](end-to-end-speed.md) | End-to-end speed |
@@ -55,6 +56,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [full-size](full-size.md) | The first user's full size |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
+| [hidden-records](hidden-records.md) | How effects treat suppressed levels and unmasked missing values |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
@@ -64,6 +66,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [ledger-protocol](ledger-protocol.md) | The ledger protocol |
 | [local-cluster](local-cluster.md) | The local cluster's processes and ports |
 | [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |
+| [mask-floor](mask-floor.md) | The noise floor for variables that are missing together, subgroups and profiles |
 | [membership](membership.md) | Membership changes |
 | [method-review-of-0.10.0](method-review-of-0.10.0.md) | An independent search for false claims from the method's changes |
 | [misfit-allowance](misfit-allowance.md) | The misfit allowance |
@@ -86,6 +89,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [performance-of-first-release](performance-of-first-release.md) | Performance of the first release |
 | [pinned-plan](pinned-plan.md) | The pinned plan in the coordinator |
 | [planned-search](planned-search.md) | A search under a committed plan |
+| [plans-that-no-longer-fit](plans-that-no-longer-fit.md) | How tests use every answered plan, and when a plan is renewed |
 | [pooled-speed](pooled-speed.md) | The pooled search on one core |
 | [populations](populations.md) | Populations |
 | [port-443](port-443.md) | Port 443 behind a stock proxy |
@@ -120,14 +124,17 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [separators](separators.md) | When a test may remove an edge, and when it gives a mark |
 | [serving-analysts](serving-analysts.md) | Serving 200 analysts |
 | [shared-answers](shared-answers.md) | Why answers are shared by tests |
+| [shared-downloads](shared-downloads.md) | Downloads that cannot collapse the cluster |
 | [sign-in](sign-in.md) | Roles, sessions and the institution's certificate |
 | [simulator](simulator.md) | The simulator |
 | [site-differences](site-differences.md) | Describing variables, and finding a site that differs |
 | [site-failures](site-failures.md) | Dead sites, slow sites and lost variables |
 | [site-history](site-history.md) | The steward's history |
 | [site-passes](site-passes.md) | The snapshot and the passes of a large site, and its sample |
+| [site-replication](site-replication.md) | Why an edge must replicate at the sites |
 | [slow-replicas](slow-replicas.md) | One slow part must not stop writes |
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
+| [steward-commands](steward-commands.md) | What a retraction names, and how a restriction is delivered |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
 | [studies](studies.md) | Several studies on one cluster |
 | [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Review of the test changes of release 0.8.0 |
@@ -137,6 +144,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
 | [verdict-ablations](verdict-ablations.md) | What each check and constant of the verdicts earns |
 | [web-app](web-app.md) | The web app: what it may state, and how it survives a replica |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes, against the hardware's limits |
 | [whole-run-timings](whole-run-timings.md) | Timings of the whole run, by release |
 | [whole-studies](whole-studies.md) | The family method on whole studies |
 | [witnessed-log-positions](witnessed-log-positions.md) | Sites and clients witness the log |

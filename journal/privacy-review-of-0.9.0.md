@@ -61,4 +61,4 @@ This is still an argument by cases. The case that was untested is now measured: 
 
 ## Older gaps that remain
 
-The hidden ties of a continuous variable and the family query that reaches 1.6 times its share stay in `docs/known-issues.md`. Both are in the rules that set the noise of every valid query, so a stricter rule changes answers of version 4. No fix was tried.
+The hidden ties of a continuous variable and the family query that reaches 1.6 times its share stay among the known issues. Both are in the rules that set the noise of every valid query, so a stricter rule changes answers of version 4. No fix was tried.

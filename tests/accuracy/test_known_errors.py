@@ -1,4 +1,4 @@
-"""Cases that have given wrong answers. docs/known-issues.md describes each expected failure."""
+"""Cases that have given wrong answers. README.md describes each expected failure."""
 
 import numpy as np
 import pytest

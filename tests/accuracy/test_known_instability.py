@@ -1,4 +1,4 @@
-"""Open bugs that show between two graphs of one model. docs/known-issues.md describes each."""
+"""Open bugs that show between two graphs of one model. README.md describes each."""
 
 from functools import cache
 
