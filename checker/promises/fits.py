@@ -20,6 +20,8 @@ _EPOCHS_PER_YEAR = 4
 _TOLERANCE = 1e-9
 # In half-widths of the 95% interval. A valid interval misses by more with a probability below 1e-3.
 _MAX_ERROR = 3.0
+# In a failed fit's `detail`: that a request can continue it, and that it has reached the limit on retries.
+_RESUMABLE_TEXT, _RETRY_LIMIT_TEXT = "the same request continues the fit", "times in a row"
 
 
 def list_fit_reads(observations: Observations) -> dict[str, list[tuple[Exchange, Json]]]:
@@ -47,9 +49,23 @@ def check_fit_statuses(observations: Observations) -> Iterator[str]:
         statuses = [read for read in reads if read[0].method == "GET"]
         for (earlier_read, earlier), (later_read, later) in pairwise(statuses):
             if later["round_count"] < earlier["round_count"] or (
-                earlier["state"] == "finished" and later != earlier
+                earlier["state"] in FINAL_FIT_STATES
+                and later != earlier
+                and not _may_be_resumed(observations, earlier, earlier_read.start, later_read.end)
             ):
                 yield f"fit {fit_id} was {earlier} in {earlier_read}, but {later} in {later_read}"
+
+
+def _may_be_resumed(observations: Observations, status: Json, start: float, end: float) -> bool:
+    """Return whether an interrupted fit's question was submitted again between `start` and `end`."""
+    if status["state"] != "failed" or _RESUMABLE_TEXT not in status["detail"]:
+        return False
+    return any(
+        all(question[key] == status["question"][key] for key in ("exposure", "outcome"))
+        for exchange, _ in observations.find_exchanges(r"/v1/graphs/([^/]+)/fits")
+        if exchange.method == "POST" and start < exchange.end and exchange.start < end
+        for question in observations.decode_json(exchange.request)["effects"]
+    )
 
 
 def check_fit_charges(
@@ -77,8 +93,10 @@ def check_fit_charges(
 
 
 def check_fit_completion(observations: Observations) -> Iterator[str]:
+    """No injected fault lasts long enough to exhaust the retries, so that failure is a violation too."""
     for fit_id, reads in list_fit_reads(observations).items():
-        if (status := reads[-1][1])["state"] not in FINAL_FIT_STATES:
+        status = reads[-1][1]
+        if status["state"] not in FINAL_FIT_STATES or _RETRY_LIMIT_TEXT in status["detail"]:
             yield f"fit {fit_id} is {status['state']} after every fault has ended: {status['detail']}"
 
 

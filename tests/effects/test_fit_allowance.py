@@ -91,6 +91,30 @@ def test_fit_without_a_result_is_free_to_ask_again_and_any_other_share_replaces_
     assert prepare_fits(consortium, [QUESTION], budgets, [failed], 0.3) == [start_fit(plan_fit(0.3, budgets))]
 
 
+@pytest.mark.parametrize(("site_count", "expected_counts"), [(6, [1, 0, 0, 1]), (10, [2, 1, 1, 1])])
+def test_sites_that_admission_leaves_out_count_toward_the_fifth(site_count, expected_counts):
+    """The first site is present, has left, lacks the allowance, or has a new export that must wait."""
+    consortium = generate_study(Case(1, outcome_share=0.1, site_count=site_count, row_count=30_000))[0]
+    budgets = {site.name: FitBudget(ALLOWANCE, ALLOWANCE) for site in consortium.roster.sites[1:]}
+    cases = (
+        ({"site_00": FitBudget(ALLOWANCE, ALLOWANCE)}, ()),
+        ({}, ()),
+        ({"site_00": FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.1))}, ()),
+        ({}, ("site_00",)),
+    )
+    plans = [plan_fits(consortium, [QUESTION], budgets | own, 1.0, refreshed)[0] for own, refreshed in cases]
+    assert [plan.max_absent_count for plan in plans] == expected_counts
+
+
+def test_interrupted_fit_continues_although_one_of_five_sites_stays_away():
+    consortium, fit = get_consortium(), start_fit(plan_fit(1.0, build_budgets()))
+    interrupted = replace(fit, result=FitResult(refusal="two sites withdrew"))
+    budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.94), 999, {fit.plan.fit_id: 0.06}))
+    del budgets["site_00"]
+    for share in (None, 1.0):
+        assert prepare_fits(consortium, [QUESTION], budgets, [interrupted], share) == [fit]
+
+
 def test_repeated_request_for_a_larger_unfinished_fit_needs_no_further_allowance():
     consortium, budgets = get_consortium(), build_budgets()
     stored = [run_fit(plan_fit(0.2, budgets), consortium.source), start_fit(plan_fit(0.7, budgets))]

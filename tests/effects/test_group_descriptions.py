@@ -81,6 +81,21 @@ def test_every_figure_agrees_with_the_rows(by, discrete_type):
     assert not {key: error for key, error in errors.items() if error > 4}
 
 
+@pytest.mark.parametrize(("by", "name"), [("severity", "drug"), ("drug", "severity")])
+def test_noise_allows_for_the_suppressed_level_of_an_ordinal_variable(by, name):
+    def draw_severities(rng):
+        severity = rng.choice(4, ROW_COUNT, p=[0.7, 0.2912, 0.007, 0.0018])
+        return {"severity": severity, "drug": rng.random(ROW_COUNT) < np.where(severity == 3, 0.9, 0.04)}
+
+    study = create_study(draw_severities, discrete_type="ordinal", site_count=8)
+    summaries = describe_variables(study.roster, study.sites, (), DescriptionRequest(by=by)).summaries
+    group, level, expected = ("2", "1", 0.04) if by == "severity" else ("1", "2", 0.0067)
+    [estimate] = [
+        item.level_shares[level] for item in summaries if (item.variable, item.group) == (name, group)
+    ]
+    assert abs(estimate.value - expected) < 3 * estimate.noise
+
+
 def test_variable_with_a_follow_up_time_gets_no_figure_from_its_residual():
     description = describe_groups("drug")
     summaries = [item for item in description.summaries if item.variable in ("stroke", "visits")]

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.results import EffectQuestion
-from fedcausal.protocol.dictionary import Tier
+from fedcausal.protocol.dictionary import Subgroup, Tier
 from tests.support.effect_studies import create_study
 
 ROW_COUNT = 100_000
@@ -89,6 +89,71 @@ def test_regression_of_the_search_allows_for_a_level_that_only_some_sites_releas
     [effect] = study.read_effects("drug", "score", ["ward"])
     assert effect.source == "family" and len(effect.sites) == 6
     assert all(row.lower < 0.2 < row.upper for row in effect.sites), effect.sites
+
+
+@pytest.mark.parametrize(
+    ("discrete_type", "level_shares"),
+    [("categorical", [0.6, 0.399, 0.001]), ("ordinal", [0.6, 0.399, 0.001]), ("categorical", [1 / 14] * 14)],
+)
+def test_levels_of_a_covariate_with_a_subgroup_do_not_restrict_a_fit_to_it(discrete_type, level_shares):
+    def draw_stages(rng):
+        cancer, drug = rng.random((2, ROW_COUNT)) < 0.25
+        stage = np.ma.array(rng.choice(len(level_shares), ROW_COUNT, p=level_shares), mask=~cancer)
+        return {"cancer": cancer, "stage": stage, "drug": drug, "score": rng.normal(1.0 * drug * ~cancer)}
+
+    study = create_study(draw_stages, [Subgroup("stage", "cancer", ("1",))], discrete_type=discrete_type)
+    [effect] = study.fit_effects("drug", "score", ["stage"])
+    assert all(row.record_count > 0.9 * ROW_COUNT for row in effect.sites)
+    assert_covers(effect, 0.75)
+    assert effect.combined.lower > 0.5
+
+
+@pytest.mark.parametrize(("outcome", "null_value"), [("bleed", 1), ("days", 0)])
+def test_fit_allows_for_the_suppressed_level_of_a_confounder_with_a_subgroup(outcome, null_value):
+    def draw_stages(rng):
+        cancer = rng.random(ROW_COUNT) < 0.25
+        is_rare = cancer & (rng.random(ROW_COUNT) < 0.01)
+        return {
+            "cancer": cancer,
+            "stage": np.ma.array(np.where(is_rare, 2, rng.random(ROW_COUNT) < 0.4), mask=~cancer),
+            "drug": draw_binary(rng, -3.0 + 4 * is_rare),
+            "bleed": draw_binary(rng, -2.6 + 3.5 * is_rare),
+            "days": rng.normal(100 + 25.0 * is_rare, 10),
+        }
+
+    study = create_study(draw_stages, [Subgroup("stage", "cancer", ("1",))], site_count=6)
+    [effect] = study.fit_effects("drug", outcome, ["stage"])
+    assert_covers(effect, null_value)
+    assert "rare levels of stage as a common level" in effect.sentence
+
+
+def test_regression_of_the_search_allows_for_the_suppressed_level_of_an_ordinal_confounder():
+    def draw_severities(rng):
+        severity = rng.choice(4, ROW_COUNT, p=[0.5, 0.3, 0.1972, 0.0028])
+        is_rare = severity == 3
+        return {
+            "severity": severity,
+            "drug": draw_binary(rng, -3.0 + 0.3 * severity + 4 * is_rare),
+            "days": rng.normal(0.3 * severity + 2.5 * is_rare),
+        }
+
+    tiers = [Tier(name, rank) for rank, name in enumerate(["severity", "drug", "days"])]
+    study = create_study(draw_severities, discrete_type="ordinal", site_count=6, tiers=tiers)
+    [effect] = study.read_effects("drug", "days", ["severity"])
+    assert effect.source == "family"
+    assert_covers(effect, 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a free trend has no allowance for the exposure's rare levels"
+)
+def test_free_trend_allows_for_the_suppressed_level_of_an_ordinal_exposure():
+    def draw_severities(rng):
+        severity = rng.choice(4, ROW_COUNT, p=[0.7, 0.25, 0.0472, 0.0028])
+        return {"severity": severity, "days": rng.normal(2.5 * (severity == 3))}
+
+    study = create_study(draw_severities, discrete_type="ordinal", site_count=8)
+    assert_covers(study.estimate_effects("severity", "days")[-1], 0.0526)
 
 
 def test_site_without_the_reference_level_gets_no_estimate():

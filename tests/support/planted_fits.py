@@ -43,6 +43,22 @@ def resume_finished_fit(editor):
     editor.append_read("/v1/fits/planted", STATUS | {"state": "running"})
 
 
+@register_violation("P1", "fit planted was")
+def resume_failed_fit_without_a_request(editor):
+    detail = "over a fifth of the sites cannot answer; the same request continues the fit"
+    # A recorded submission without a response could still arrive, so none may have this question.
+    status = STATUS | {"question": QUESTION | {"outcome": "planted_outcome"}}
+    editor.append_read("/v1/fits", [status | {"state": "failed", "detail": detail}])
+    editor.append_read("/v1/fits/planted", status)
+
+
+@register_violation("P5", "fit planted is failed")
+def exhaust_retries_of_fit(editor):
+    editor.append_read(
+        "/v1/fits", [STATUS | {"state": "failed", "detail": "round 3 failed 10 times in a row"}]
+    )
+
+
 @register_violation("P4", "of price 0.0")
 def pay_for_a_fit_without_a_price(editor):
     editor.append_entry(query_id="new", purpose="fit", rho=1e-6)

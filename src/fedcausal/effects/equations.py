@@ -249,7 +249,7 @@ def list_estimates(
             predicted[row],
             sampling_variances[row],
             is_usable[row],
-            biases[row] + (item.cohort.tail_biases or 0.0),
+            biases[row] + (item.cohort.tail_biases or 0.0) + (item.cohort.merged_biases or 0.0),
             start_values[row],
             noises[row],
         )

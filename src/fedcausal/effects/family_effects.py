@@ -132,7 +132,8 @@ class FamilyEstimator:
         estimand = Estimand(question, response.measure, tuple(contrasts), response.share)
         merged_biases, merged_names = bound_merged_scores(scope, exposure)
         if merged_names:
-            notes.append(wording.describe_merged_levels(merged_names))
+            suggests_fit = all(map(scope.can_filter_levels, merged_names))
+            notes.append(wording.describe_merged_levels(merged_names, suggests_fit))
         # By cohort: its most precise estimate, and the variables that restrict its records further.
         best: dict[tuple[str, str], tuple[float, CohortEstimate, list[str]]] = {}
         for location in locations:

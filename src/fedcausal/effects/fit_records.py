@@ -8,10 +8,9 @@ from msgspec.structs import replace
 
 from fedcausal.effects.baseline_hazard import Baseline, apply_baseline
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion, Measure
-from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
-from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import Family, Levels, build_family_query
 from fedcausal.protocol.roster import Roster
@@ -90,6 +89,8 @@ class ModelCohort(msgspec.Struct, frozen=True):
     # They replace the filters of the plan's family, and also exclude the cohort's suppressed levels.
     # Unset before code version 4.
     filters: tuple[Levels, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The most that suppressed levels without a filter can change each contrast. Unset if there are none.
+    merged_biases: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -114,6 +115,14 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
     predicted_margin: float
     predicted_width_ratio: float
     code_version: int = FIT_CODE_VERSION
+    # Those of `absent_sites` that count toward `MAX_ABSENT_SITE_SHARE`. Unset if there are none.
+    excluded_site_count: int | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def max_absent_count(self) -> int:
+        """How many of `site_names` a round can go without."""
+        excluded_count = self.excluded_site_count or 0
+        return max(compute_max_absent_count(len(self.site_names) + excluded_count) - excluded_count, 0)
 
     @property
     def fit_id(self) -> str:

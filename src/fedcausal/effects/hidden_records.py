@@ -15,7 +15,7 @@ from fedcausal.effects.meta_analysis import Array, Intervals
 from fedcausal.effects.models import Exposure, Scope
 from fedcausal.effects.results import is_numeric
 from fedcausal.privacy.round_prices import get_round_price
-from fedcausal.queries.marginal.answer import MAX_UNMASKED_SHARE
+from fedcausal.queries.marginal.answer import MAX_UNMASKED_SHARE, Marginal
 
 # A site takes a noisy count of missing values for 0 up to 3 deviations, and the true count can be higher.
 _UNMASKED_TO_NOISE = 4.0
@@ -27,12 +27,24 @@ MAX_LEVEL_DISTANCE = 3.0
 
 
 def bound_suppressed_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
-    """Return each cohort's records on suppressed levels. An ordinal variable has `tails.py` instead."""
-    has_suppressed_level = [
-        marginal.variable.type != "ordinal" and not marginal.level_counts.all()
-        for marginal in (cohort.get_marginal(name) for cohort in cohorts)
-    ]
+    """Return each cohort's records on suppressed levels."""
+    has_suppressed_level = [not cohort.get_marginal(name).level_counts.all() for cohort in cohorts]
     return _bound_uncounted_records(cohorts, name, has_suppressed_level)
+
+
+def bound_nominal_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
+    """Like `bound_suppressed_counts`, but 0 for an ordinal variable, whose trend has `tails.py` instead."""
+    is_ordinal = cohorts[0].get_marginal(name).variable.type == "ordinal"
+    return np.zeros(len(cohorts)) if is_ordinal else bound_suppressed_counts(cohorts, name)
+
+
+def find_receiving_levels(marginal: Marginal) -> NDArray[np.bool_]:
+    """Return whether the records of a suppressed level may count as each level."""
+    counts = marginal.level_counts
+    if marginal.variable.type != "ordinal":
+        return np.asarray(np.arange(len(counts)) == counts.argmax())
+    is_suppressed = np.pad(counts == 0, 1)
+    return np.asarray((counts > 0) & (is_suppressed[:-2] | is_suppressed[2:]))
 
 
 def bound_unmasked_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
@@ -75,18 +87,11 @@ def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[st
     The keys are each cohort's site and id. Also return the variables that have such levels.
     """
     question, cohorts = scope.question, scope.cohorts
-    names = question.outcome, *scope.regressor_names
-    counts = {name: bound_suppressed_counts(cohorts, name) for name in names}
+    counts = {name: bound_nominal_counts(cohorts, name) for name in (question.outcome, question.exposure)}
+    counts |= {name: bound_suppressed_counts(cohorts, name) for name in scope.covariates}
     bounds = {(item.site, item.cohort.cohort_id): np.zeros(len(exposure.features)) for item in cohorts}
     for index in np.flatnonzero(sum(counts.values())):
-        cohort, outcome = cohorts[index], scope.get_variable(question.outcome)
-        max_residual = 1.0
-        if is_numeric(outcome):
-            max_residual = max(
-                MAX_LEVEL_DISTANCE * math.sqrt(cohort.get_variance(outcome.name)),
-                float(bool(cohort.dictionary.get_follow_up(outcome.name))),
-            )
-        leverages = np.zeros(len(exposure.features))
+        cohort, leverages = cohorts[index], np.zeros(len(exposure.features))
         for column, table in enumerate(map(cohort.tables.get_table, exposure.features)):
             if table:
                 limit = MAX_LEVEL_DISTANCE * table.deviation
@@ -98,8 +103,28 @@ def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[st
             # These records lie on the exposure's commonest level.
             level_counts = cohort.get_marginal(question.exposure).level_counts
             scores += own_count * level_counts.sum() / level_counts.max()
-        bounds[cohort.site, cohort.cohort.cohort_id] = max_residual * scores
+        bounds[cohort.site, cohort.cohort.cohort_id] = _bound_residual(scope, cohort) * scores
     return bounds, [name for name, item in counts.items() if item.any()]
+
+
+def bound_unfiltered_residuals(scope: Scope) -> Array:
+    """Return the most that the residuals of each cohort's `Scope.list_merged_names` levels sum to."""
+    merged_names, sums = list(map(scope.list_merged_names, scope.cohorts)), np.zeros(len(scope.cohorts))
+    for name in sorted(set().union(*merged_names)):
+        sums += _bound_uncounted_records(scope.cohorts, name, [name in names for names in merged_names])
+    for index in np.flatnonzero(sums):
+        sums[index] *= _bound_residual(scope, scope.cohorts[index])
+    return sums
+
+
+def _bound_residual(scope: Scope, cohort: ReleasedCohort) -> float:
+    """Return the largest mean residual of the records on a suppressed level, in the outcome's units."""
+    if not is_numeric(outcome := scope.get_variable(scope.question.outcome)):
+        return 1.0
+    return max(
+        MAX_LEVEL_DISTANCE * math.sqrt(cohort.get_variance(outcome.name)),
+        float(bool(cohort.dictionary.get_follow_up(outcome.name))),
+    )
 
 
 def compute_attenuation_bias(lost_share: float) -> float:

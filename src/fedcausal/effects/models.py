@@ -68,6 +68,21 @@ class Scope:
     def regressor_names(self) -> list[str]:
         return [self.question.exposure, *filter(None, [self.question.by]), *self.covariates]
 
+    def can_filter_levels(self, name: str) -> bool:
+        """A filter requires a value, so it also removes the records outside the variable's subgroup."""
+        dictionary = self.consortium.dictionary
+        permitted = collect_permitted_levels(dictionary, self.subgroups)
+        required = collect_permitted_levels(dictionary, self.consortium.list_subgroups(name))
+        return all(key in permitted and permitted[key] <= levels for key, levels in required.items())
+
+    def list_merged_names(self, cohort: ReleasedCohort) -> list[str]:
+        """Return the regressors whose suppressed levels no filter can remove from the cohort's fit."""
+        return [
+            name
+            for name in self.regressor_names
+            if not cohort.get_marginal(name).level_counts.all() and not self.can_filter_levels(name)
+        ]
+
     def describe_restrictions(self) -> str:
         return wording.describe_restrictions(self.subgroups, self.consortium.dictionary.population)
 
@@ -199,7 +214,7 @@ class Model:
 def _restrict_levels(scope: Scope) -> tuple[Scope, list[str]]:
     """Limit the levels of the categorical regressors, and return the names of those that had too many."""
     permitted, names = dict(scope.permitted_levels), []
-    for name in scope.regressor_names:
+    for name in filter(scope.can_filter_levels, scope.regressor_names):
         limit = MAX_REPORTED_LEVEL_COUNT if name == scope.question.exposure else _MAX_COVARIATE_LEVEL_COUNT
         if scope.get_variable(name).type == "categorical" and len(levels := scope.rank_levels(name)) > limit:
             permitted[name] = set(levels[:limit])
@@ -212,7 +227,7 @@ def list_level_filters(scope: Scope, response: Response, cohort: ReleasedCohort)
 
     No answer shows that a suppressed level is empty, and a few records of a strong confounder bias an effect.
     """
-    names, feature = scope.regressor_names, response.family.response
+    names, feature = list(filter(scope.can_filter_levels, scope.regressor_names)), response.family.response
     # A difference in an ordinal outcome has `tail_biases` instead.
     if response.measure != "slope" and isinstance(feature, Levels) and cohort.miscodes_levels(feature):
         names = [*names, feature.variable]
@@ -271,6 +286,8 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     level_filters = (item for cohort in scope.cohorts for item in list_level_filters(scope, response, cohort))
     if filtered_names := sorted({item.variable for item in level_filters}):
         notes.append(wording.describe_excluded_levels(filtered_names))
+    if merged_names := sorted({name for cohort in scope.cohorts for name in scope.list_merged_names(cohort)}):
+        notes.append(wording.describe_merged_levels(merged_names, suggests_fit=False))
     estimand = Estimand(
         question,
         response.measure,

@@ -13,7 +13,7 @@ from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.hidden_records import (
     allow_for_attenuation,
-    bound_suppressed_counts,
+    bound_nominal_counts,
     bound_unmasked_counts,
 )
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, Estimates, compute_wald_intervals
@@ -134,7 +134,7 @@ class MomentEstimator:
         max_count: int,
     ) -> Iterator[_Contrast]:
         (exposure, outcome), cohorts = names, [self._consortium.cohorts[row] for row in rows]
-        suppressed_counts = [bound_suppressed_counts(cohorts, name) for name in names]
+        suppressed_counts = [bound_nominal_counts(cohorts, name) for name in names]
         x_unmasked, y_unmasked = [bound_unmasked_counts(cohorts, name) for name in names]
         merged_names = [name for name, counts in zip(names, suppressed_counts, strict=True) if counts.any()]
         merged_notes = (wording.describe_merged_levels(merged_names),) if merged_names else ()

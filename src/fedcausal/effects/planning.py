@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from itertools import compress
 
+import msgspec
 import numpy as np
 
 from fedcausal.effects.cohorts import Consortium
@@ -22,7 +23,7 @@ from fedcausal.effects.models import find_scope
 from fedcausal.effects.prediction import Prediction, predict_models
 from fedcausal.effects.results import AbsentSite, EffectQuestion, EffectRefusedError, is_ratio
 from fedcausal.graph.phrases import join_some_names
-from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT
+from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT
 
 # A fit takes the least share of the allowance whose predicted width is this multiple of that without noise.
 TARGET_WIDTH_RATIO = 1.35
@@ -33,6 +34,9 @@ _SHARE_UNIT = 1e-4
 _SHARE_TOLERANCE = 0.005
 # A wider interval, in log odds or in deviations of the outcome, is not worth a charge.
 _MAX_MARGIN = 1.0
+
+# A question, the index of one of its models, and a share.
+_ModelKey = tuple[EffectQuestion, int, float]
 
 
 def prepare_fits(
@@ -71,10 +75,27 @@ def prepare_fits(
     }
     by_id = {fit.plan.fit_id: fit for fit in stored_fits}
     paid_ids = {fit_id for fit_id, fit in by_id.items() if not fit.is_interrupted}
+    resumed_ids = {_get_model_key(fit.plan): key for key, fit in by_id.items() if _can_resume(fit, budgets)}
     plans = plan_fits(
-        consortium, open_questions, budgets, total_share, refreshed_sites, fixed_shares, paid_ids
+        consortium, open_questions, budgets, total_share, refreshed_sites, fixed_shares, paid_ids, resumed_ids
     )
-    return [*kept, *(resume_fit(by_id.get(plan.fit_id) or start_fit(plan)) for plan in plans)]
+    fits = (
+        by_id.get(resumed_ids.get(_get_model_key(plan), plan.fit_id)) or start_fit(plan) for plan in plans
+    )
+    return [*kept, *map(resume_fit, fits)]
+
+
+def _get_model_key(plan: FitPlan) -> _ModelKey:
+    return plan.estimand.question, plan.model_index, plan.share
+
+
+def _can_resume(fit: Fit, budgets: Mapping[str, FitBudget]) -> bool:
+    """Return whether the fit failed during a round, and a quorum of its own sites is back."""
+    return (
+        fit.has_failed
+        and fit.rounds[-1].answered_indices is None
+        and len(set(fit.plan.site_names) - budgets.keys()) <= fit.plan.max_absent_count
+    )
 
 
 def plan_fits(
@@ -85,6 +106,7 @@ def plan_fits(
     refreshed_sites: Collection[str] = (),
     fixed_shares: Mapping[tuple[EffectQuestion, int], float] | None = None,
     paid_ids: Collection[str] = (),
+    resumed_ids: Mapping[_ModelKey, str] | None = None,
 ) -> list[FitPlan]:
     """Return a plan for each model of each question, or raise EffectRefusedError.
 
@@ -92,6 +114,7 @@ def plan_fits(
     divided among the models. By default each takes what reaches `TARGET_WIDTH_RATIO`, and all at most 1.
     No search can use the new exports of `refreshed_sites` yet, so their absence does not refuse the fit.
     A model in `fixed_shares`, by its question and index, has that share. The fits `paid_ids` cost nothing.
+    A model in `resumed_ids` costs the rest of that fit, whose id can name other sites than a new plan's.
     """
     scopes = [find_scope(consortium, question) for question in questions]
     site_names = sorted({cohort.site for scope in scopes for cohort in scope.cohorts})
@@ -119,7 +142,7 @@ def plan_fits(
     keys = [(item.model.estimand.question, item.model_index) for item in predictions]
     shares = _divide_allowance(predictions, [(fixed_shares or {}).get(key, 0.0) for key in keys], total_share)
     fit_ids = (
-        compute_fit_id(*key, item.sources, share)
+        (resumed_ids or {}).get((*key, share)) or compute_fit_id(*key, item.sources, share)
         for key, item, share in zip(keys, predictions, shares, strict=True)
     )
     new_shares = {key: share for key, share in zip(fit_ids, shares, strict=True) if key not in paid_ids}
@@ -131,7 +154,7 @@ def plan_fits(
     for name in (*changed_sites, *excused_sites):
         absences[name] = AbsentSite(name, "no_answer", "no longer offers the graph's records")
     return [
-        _build_plan(consortium, item, share, budgets, absences)
+        _build_plan(consortium, item, share, budgets, absences, excused_sites)
         for item, share in zip(predictions, shares, strict=True)
     ]
 
@@ -207,6 +230,7 @@ def _build_plan(
     share: float,
     budgets: Mapping[str, FitBudget],
     absences: Mapping[str, AbsentSite],
+    excused_sites: Collection[str],
 ) -> FitPlan:
     model = prediction.model
     is_used = np.array([item.site not in absences for item in prediction.cohorts])
@@ -219,7 +243,9 @@ def _build_plan(
     _check_margin(prediction, margin, share)
     cohorts = [cohort for cohort in prediction.cohorts if cohort.site not in absences]
     names = model.estimand.question.names
-    absent_sites = consortium.iterate_absent_sites({item.site for item in cohorts}, names)
+    absent_sites = list(consortium.iterate_absent_sites({item.site for item in cohorts}, names))
+    # The other absent sites lack a variable, or withhold their evidence.
+    excluded_sites = absences.keys() & {item.site for item in absent_sites if item.reason == "too_noisy"}
     return FitPlan(
         estimand=model.estimand,
         model_index=prediction.model_index,
@@ -231,8 +257,9 @@ def _build_plan(
         prices=tuple(budgets[cohort.site].allowance.scale_by(share) for cohort in cohorts),
         share=share,
         absent_sites=tuple(
-            absences.get(item.site, item) if item.reason == "too_noisy" else item for item in absent_sites
+            absences[item.site] if item.site in excluded_sites else item for item in absent_sites
         ),
+        excluded_site_count=len(excluded_sites.difference(excused_sites)) or msgspec.UNSET,
         predicted_margin=float(f"{margin:.3g}"),
         predicted_width_ratio=float(f"{margin / exact_margin:.3g}"),
     )

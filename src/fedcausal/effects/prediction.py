@@ -13,6 +13,7 @@ from fedcausal.effects import wording
 from fedcausal.effects.cohorts import ReleasedCohort, describe_cohort, pool_level_counts, predict_scales
 from fedcausal.effects.fit import CHEAP_ROUND_SHARE
 from fedcausal.effects.fit_records import ModelCohort
+from fedcausal.effects.hidden_records import bound_unfiltered_residuals
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
 from fedcausal.effects.models import (
     Model,
@@ -105,12 +106,14 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
     sources = tuple((item.site, item.cohort.cohort_id) for item in scope.cohorts)
     cohorts, predictions = [item for item in scope.cohorts if item.site in allowances], []
     pairs = list(zip(cohorts, scope.consortium.read_answers(cohorts, MomentQuery()), strict=True))
+    residual_sums = dict(zip(scope.cohorts, bound_unfiltered_residuals(scope).tolist(), strict=True))
     for index, response in enumerate(responses):
         model = _limit_terms(scope, build_model(scope, response, covariates))
         rows = []
         for item, answer in pairs:
             filters = list_level_filters(scope, response, item)
-            if row := _predict_cohort(item, answer, model, filters, own_shares, allowances[item.site]):
+            allowance, residual_sum = allowances[item.site], residual_sums[item]
+            if row := _predict_cohort(item, answer, model, filters, residual_sum, own_shares, allowance):
                 rows.append(row)
         if not rows:
             raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
@@ -161,10 +164,14 @@ def _predict_cohort(
     moment_answer: Arrays,
     model: Model,
     level_filters: Sequence[Levels],
+    residual_sum: float,
     own_shares: Mapping[str, float],
     allowance: Price,
 ) -> tuple[ModelCohort, Array, Array, float] | None:
-    """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`."""
+    """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`.
+
+    `residual_sum` is the cohort's entry of `bound_unfiltered_residuals`.
+    """
     price = allowance.scale_by(_LAST_ROUND_SHARE)
     family = replace(model.family, filters=merge_filters([*model.family.filters, *level_filters]))
     if len(family.filters) > MAX_FILTER_COUNT or not all(
@@ -223,17 +230,18 @@ def _predict_cohort(
     gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
     model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
     model_cohort = replace(model_cohort, filters=family.filters)
+    magnitudes = {term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms}
+    leverages = [
+        float(sum(abs(weight) * magnitudes[index] / scales[index] ** 2 for index, weight in entries))
+        for entries in contrasts
+    ]
     if model.estimand.measure == "slope" and (
         distance := cohort.bound_suppressed_distance(family.response.variable)
     ):
-        magnitudes = {
-            term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms
-        }
-        leverages = (
-            sum(abs(weight) * magnitudes[index] / scales[index] ** 2 for index, weight in entries)
-            for entries in contrasts
-        )
         model_cohort = replace(model_cohort, tail_biases=tuple(float(distance * item) for item in leverages))
+    if residual_sum:
+        score_bound = residual_sum / model.response_unit
+        model_cohort = replace(model_cohort, merged_biases=tuple(score_bound * item for item in leverages))
     return (
         model_cohort,
         variances[0],

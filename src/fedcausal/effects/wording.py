@@ -107,10 +107,10 @@ def describe_excluded_levels(names: Sequence[str]) -> str:
     return f"Each site leaves out any records on levels of {join_some_names(names)} that are too rare there."
 
 
-def describe_merged_levels(names: Sequence[str]) -> str:
+def describe_merged_levels(names: Sequence[str], suggests_fit: bool = True) -> str:
     return (
         f"A site counts any records on rare levels of {join_some_names(names)} as a common level; "
-        "the interval allows for that, and `effect --fit` leaves them out."
+        f"the interval allows for that{', and `effect --fit` leaves them out' * suggests_fit}."
     )
 
 

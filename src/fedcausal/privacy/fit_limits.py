@@ -6,10 +6,6 @@ from typing import NamedTuple
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, Charge, Reservation, compose_charges
 from fedcausal.protocol.epochs import EPOCH_FIT_FLOOR_SHARE, EPOCHS_PER_YEAR, Price
 
-# Of one cohort. A fit can be almost free, so only this bounds the ledger entries and passes that a
-# coordinator can cause.
-MAX_FIT_QUERY_COUNT = 1000
-
 
 class FitLimits(NamedTuple):
     # For the fits on the exports of one calendar year, for all fits, and for all charges.

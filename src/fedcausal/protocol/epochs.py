@@ -22,6 +22,9 @@ QUERY_ROUNDS = SUMMARY_ROUNDS + PLAN_ROUNDS
 # An epoch has one floor. Fits have a fixed part of it, so that they never change the price of an export.
 EPOCH_FIT_FLOOR_SHARE = 0.1
 EPOCH_EXPORT_FLOOR_SHARE = 1 - EPOCH_FIT_FLOOR_SHARE
+# Of one cohort. A fit can be almost free, so only this bounds the ledger entries and passes that a
+# coordinator can cause.
+MAX_FIT_QUERY_COUNT = 1000
 # The default `export_rho` of `fedcausal run`.
 ONE_OFF_EXPORT_RHO = 0.125
 

@@ -16,9 +16,9 @@ from fedcausal.coordinator.sites.ledgers import RequestedCharge
 from fedcausal.coordinator.state.records import FitRecord
 from fedcausal.coordinator.state.store import Store
 from fedcausal.effects.fit_records import MAX_ROUND_COUNT, FitBudget
-from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT, FitLimits
+from fedcausal.privacy.fit_limits import FitLimits
 from fedcausal.privacy.reservations import compose_charges
-from fedcausal.protocol.epochs import Price
+from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, Price
 from fedcausal.protocol.roster import Roster
 from fedcausal.runtime.calendar_clock import get_today
 

@@ -17,7 +17,7 @@ from fedcausal.coordinator.state.records import FitRecord
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.workers import messages
 from fedcausal.effects.fit_messages import FitState
-from fedcausal.effects.fit_records import Fit, FitResult, compute_max_absent_count, decode_fit, encode_fit
+from fedcausal.effects.fit_records import Fit, FitResult, decode_fit, encode_fit
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest
@@ -52,9 +52,9 @@ class _SiteError(Exception):
     """The round lacks too many sites, because they report errors of their own."""
 
 
-def _check_quorum(failures: Sequence[ExcludedSite], site_count: int) -> None:
+def _check_quorum(failures: Sequence[ExcludedSite], max_count: int) -> None:
     """Raise unless the round can go without `failures`. InputError means that no retry can change that."""
-    max_count, failures = compute_max_absent_count(site_count), sorted(failures, key=lambda item: item.name)
+    failures = sorted(failures, key=lambda item: item.name)
     final = [item for item in failures if item.reason in _FINAL_REASONS]
     failing = [item for item in failures if item in final or item.reason == "site_error"]
     for items, error_type in ((final, InputError), (failing, _SiteError)):
@@ -128,7 +128,7 @@ class FitSupervisor:
         site_timeout = record.site_timeout or self._services.default_site_timeout
         failures = await self._collect_answers(fit, keys, site_timeout, requester)
         while True:
-            _check_quorum(failures, len(fit.plan.site_names))
+            _check_quorum(failures, fit.plan.max_absent_count)
             failed_sites = {item.name for item in failures}
             indices = tuple(index for index, key in enumerate(keys) if key.site not in failed_sites)
             task = messages.AdvanceFit(record.roster_digest, record.digest, indices)

@@ -19,6 +19,7 @@ from fedcausal.effects.hidden_records import (
     bound_suppressed_counts,
     bound_unmasked_counts,
     compute_attenuation_bias,
+    find_receiving_levels,
 )
 from fedcausal.effects.moments import Moments, MomentTable
 from fedcausal.effects.scales import CohortVariable, LevelScale, Scale, build_scale, select_cohorts
@@ -211,15 +212,16 @@ def _allow_for_hidden_records(
     """
     by, name = names
     values, count = np.array([item.value for item in group.means]), group.size.value
-    is_modal = [cohort.get_marginal(by).level_counts.argmax() == group.level for cohort in cohorts]
-    merged_count = float(bound_suppressed_counts(cohorts, by) @ is_modal)
+    is_receiving = [find_receiving_levels(cohort.get_marginal(by))[group.level] for cohort in cohorts]
+    merged_count = float(bound_suppressed_counts(cohorts, by) @ is_receiving)
     lost_count = float(bound_unmasked_counts(cohorts, name).sum())
     # The group's count divides its distance from the overall mean.
     relative_error = math.hypot(compute_attenuation_bias(lost_count / count), 2 * group.size.noise / count)
     biases = relative_error * np.abs(values - outcomes.means.mean(axis=0))
     if isinstance(scale, LevelScale):
         biases += merged_count / count * np.maximum(values, 1 - values)
-        np.add.at(biases, scale.weights.argmax(axis=1), bound_suppressed_counts(cohorts, name) / count)
+        receiving_levels = np.array([find_receiving_levels(cohort.get_marginal(name)) for cohort in cohorts])
+        biases += bound_suppressed_counts(cohorts, name) @ receiving_levels[:, list(scale.levels)] / count
     else:
         biases += merged_count / count * MAX_LEVEL_DISTANCE * math.sqrt(outcomes.variances.mean())
 

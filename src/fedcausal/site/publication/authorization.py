@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedcausal.api.site_messages import OfferStatus, RefusalReason
 from fedcausal.privacy.accounting import ROUNDING_FACTOR
-from fedcausal.privacy.fit_limits import MAX_FIT_QUERY_COUNT, FitLimits
+from fedcausal.privacy.fit_limits import FitLimits
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import PriceTable
 from fedcausal.privacy.reservations import (
@@ -19,7 +19,7 @@ from fedcausal.privacy.reservations import (
 )
 from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.privacy.study_charges import choose_population_index, find_exceeded_limit
-from fedcausal.protocol.epochs import QUERY_ROUNDS, Price, Purpose
+from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, QUERY_ROUNDS, Price, Purpose
 from fedcausal.site.lifecycle.populations import list_population_exports
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 
