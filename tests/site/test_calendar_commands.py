@@ -198,13 +198,13 @@ def test_each_addition_counts_on_the_date_that_the_command_names(site, coordinat
     spent_rho = coordinator.spent_rho
     assert "too few for the privacy noise" in add_export(1, 5)
     assert "count from 2030-04-01, or from 2030-01-11 if about" in add_export(2, 1500)
-    assert "They count from 2030-01-11." in add_export(3, 2000)
+    assert "They count from 2030-01-11." in add_export(3, 1500)
     assert "count from the next search" in add_export(4, 6000)
     assert list_cohorts_on("2030-01-10") == [[6000]]
-    assert list_cohorts_on("2030-01-11") == [[6000], [5, 1500, 2000]]
+    assert list_cohorts_on("2030-01-11") == [[6000], [5, 1500, 1500]]
     assert "count from 2030-04-01" in add_export(5, 1500)
-    assert list_cohorts_on("2030-03-31") == [[6000], [5, 1500, 2000]]
-    assert list_cohorts_on("2030-04-01") == [[6000], [5, 1500, 2000], [1500]]
+    assert list_cohorts_on("2030-03-31") == [[6000], [5, 1500, 1500]]
+    assert list_cohorts_on("2030-04-01") == [[6000], [5, 1500, 1500], [1500]]
     assert coordinator.spent_rho == spent_rho
 
 

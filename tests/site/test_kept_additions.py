@@ -4,11 +4,13 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle.snapshots import take_snapshot
+from fedcausal.site.storage.sealed_history import seal_history
 from tests.site import test_steward_commands
 from tests.support.site_harness import DICTIONARY, generate_columns, generate_table
 from tests.support.site_steps import BINARY_NAMES, add_tables, pay_for_offer
@@ -88,3 +90,13 @@ def test_lost_addition_is_recovered_after_the_export_has_gained_a_declared_colum
     assert add_tables(site, generate_extended_table(1, 3000)) == [None]
     entries = site.directory.read_newest_snapshot().cohorts
     assert len(entries) == 2 and not site.directory.list_missing_cohorts(entries)
+
+
+def test_sealed_size_does_not_show_whether_two_waiting_exports_are_equal(site):
+    sizes = set()
+    for seed in (0, 1):
+        take_snapshot(site.path, generate_table(), DICTIONARY)
+        take_snapshot(site.path, generate_extended_table(seed), EXTENDED_DICTIONARY, may_shrink=False)
+        history = replace(site.directory.read_history(), entries=())
+        sizes.add(len(seal_history(history, site.directory.read_keys()).content))
+    assert len(sizes) == 1

@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.cli import site_retraction
-from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
+from fedcausal.site.lifecycle import delivery
 from fedcausal.site.storage.sealed_history import encode_history
 from testbed.calendar import set_date
 from tests.site import test_calendar_commands
@@ -73,9 +74,13 @@ def test_previous_export_is_retracted_and_the_new_one_stays(
     assert offer.previous_export and coordinator.offer.exports == offer.exports[:1]
 
 
+@pytest.mark.parametrize("is_earlier_coordinator", [False, True])
 def test_repeated_retraction_is_delivered_and_takes_no_earlier_addition(
-    paid_site, coordinator, tmp_path, monkeypatch
+    paid_site, coordinator, tmp_path, monkeypatch, is_earlier_coordinator
 ):
+    if is_earlier_coordinator:
+        get_consent = coordinator._get_consent
+        monkeypatch.setattr(coordinator, "_get_consent", lambda: replace(get_consent(), cohort_ids=None))
     for night in (1, 2):
         path = write_export(tmp_path / "night.csv", 10_000 * night, 2000 + night)
         run_command("snapshot", paid_site.path, path, "--add")
@@ -128,3 +133,31 @@ def test_additions_continue_after_a_lost_disk_without_the_retracted_file(paid_si
     with pytest.raises(InputError, match=r"needs the identifiers .*wrong\.csv"):
         run_command("recover", paid_site.path)
     assert "without the retracted addition" in run_command("status", paid_site.path)
+
+
+def test_identifier_hashes_follow_the_checkpoint_and_end_with_their_export(paid_site, tmp_path):
+    invitation, wrong = tmp_path / "invitation.json", write_export(tmp_path / "wrong.csv", 10_000, 300)
+    run_command("enrol", paid_site.path, invitation, "--checkpoint", tmp_path / "first.json")
+    run_command("snapshot", paid_site.path, wrong, "--add")
+    run_command("retract", paid_site.path, wrong, "--yes")
+    shutil.rmtree(paid_site.directory.cohorts_directory)
+    run_command("enrol", paid_site.path, invitation, "--checkpoint", tmp_path / "second.json")
+    assert [path.parent.name for path in tmp_path.glob("*+retracted/*")] == ["second.json+retracted"]
+    run_command("retract", paid_site.path, "--yes")
+    assert not list(tmp_path.glob("*+retracted/*"))
+
+
+def test_study_that_refuses_the_site_does_not_stop_the_delivery_to_another(
+    paid_site, coordinator, monkeypatch
+):
+    removed, open_link = paid_site.directory.select_study("cardiac"), delivery.open_link
+
+    def open_member_link(directory, timeout):
+        if directory == removed:
+            raise AuthorizationError("the caller belongs to no study 'cardiac'")
+        return open_link(directory, timeout)
+
+    monkeypatch.setattr(delivery, "open_link", open_member_link)
+    with pytest.raises(AuthorizationError, match="cardiac"):
+        delivery.deliver_restrictions({removed: True, paid_site.directory: True}, 10.0)
+    assert not coordinator.offer.cohorts

@@ -9,6 +9,7 @@ import stat
 import subprocess
 import sys
 import threading
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +23,7 @@ from fedcausal.cli.site import site_app
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import CountQuery
+from fedcausal.site.lifecycle import enrolment
 from fedcausal.site.storage.directory import SiteDirectory
 from fedcausal.transport.connection import write_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint
@@ -46,10 +48,13 @@ def write_export(path, first_id=0, row_count=6000, has_identifiers=True, **extra
 
 
 @pytest.fixture
-def site(coordinator, tmp_path):
+def site(coordinator, tmp_path, monkeypatch):
     write_credential(tmp_path / "invitation.json", coordinator.invitation)
     site = Site(tmp_path / "site")
-    assert "Back up" in run_command("enrol", site.path, tmp_path / "invitation.json").output
+    with monkeypatch.context() as patch:
+        # The secret determines the noise. With --secret, the site would have to confirm its spending.
+        patch.setattr(enrolment, "secrets", SimpleNamespace(token_bytes=np.random.default_rng(0).bytes))
+        assert "Back up" in run_command("enrol", site.path, tmp_path / "invitation.json").output
     yield site
     site.stop()
 

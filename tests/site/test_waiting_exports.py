@@ -52,6 +52,20 @@ def test_addition_joins_the_export_of_an_earlier_dictionary(paid_site, coordinat
     assert restart_site(paid_site, coordinator).cohorts == offer.cohorts
 
 
+def test_repeated_addition_has_a_redefined_variable_in_the_waiting_export(paid_site, coordinator, tmp_path):
+    follow_dictionary(paid_site, coordinator, tmp_path / "export.csv", REDEFINED_DICTIONARY)
+    path = write_export(tmp_path / "night.csv", 10_000, 2000)
+    run_command("snapshot", paid_site.path, path, "--add")
+    run_command("snapshot", paid_site.path, write_export(tmp_path / "new.csv", 50_000), "--replace")
+    run_command("snapshot", paid_site.path, path, "--add")
+    run_command("replace", paid_site.path, "--yes")
+    restart_site(paid_site, coordinator)
+    export = paid_site.directory.read_config().export
+    table = load_table(open_sealed_cohort(paid_site.directory, export, export.cohorts[1]))
+    (grade,) = table.read_block(0, ["grade"])
+    assert export.snapshot.dictionary == REDEFINED_DICTIONARY and not find_missing(grade).any()
+
+
 @pytest.mark.parametrize(("row_count", "expected"), [(1, [[6000]]), (2000, [[6000], [2000]])])
 def test_addition_after_a_repeat_that_declares_identifiers_needs_no_service(
     site, coordinator, tmp_path, row_count, expected

@@ -3,6 +3,7 @@
 import shutil
 
 from fedcausal.client import Client
+from fedcausal.site.storage.directory import SiteDirectory
 from testbed.coordinator_cluster import TIMEOUT, wait_until
 from tests.system import test_studies
 from tests.system.test_studies import list_states, read_output
@@ -42,3 +43,20 @@ def test_minimum_retraction_and_recovery_cover_a_further_study(deployment, renal
     assert "Study renal: An export waits" in status and f"replace {first.directory} --study renal" in status
     read_output("site", "replace", first.directory, "--yes", "--study", "renal")
     wait_until(lambda: list_states(renal) == ["online", "no_export"])
+
+
+def test_retraction_covers_a_lost_study_that_has_removed_the_site(deployment, renal_directory, tmp_path):
+    admin, (node, _) = ("-c", deployment.admin_path), deployment.cluster.sites.values()
+    path, directory = tmp_path / "default/sites/site0.parquet", SiteDirectory(node.directory)
+    node.kill()
+    read_output("study", "create", "renal", renal_directory / "variables.csv", *admin)
+    read_output("study", "add", "renal", node.name, *admin)
+    read_output("site", "snapshot", node.directory, path, "--one-row-per-patient", "--study", "renal")
+    read_output("study", "remove", "renal", node.name, *admin)
+    shutil.rmtree(node.directory / "further-studies")
+    checkpoint_path = directory.read_config().checkpoint_path
+    shutil.copy(checkpoint_path, f"{checkpoint_path}.backup")
+
+    assert "Study renal: To be retracted" in read_output("site", "retract", node.directory, path, "--yes")
+    assert directory.list_study_names() == ["renal"]
+    assert directory.select_study("renal").read_config().newest_snapshot is None

@@ -256,10 +256,10 @@ def _deliver_approval(directory: "SiteDirectory", is_restriction: bool, has_mini
 def _deliver_restrictions(
     directory: "SiteDirectory", is_restriction: bool, has_minimum: bool
 ) -> dict["SiteDirectory", "Delivery"]:
-    from fedcausal.site.lifecycle.delivery import deliver_restriction
+    from fedcausal.site.lifecycle.delivery import deliver_restrictions
     from fedcausal.site.lifecycle.studies import fetch_bound_studies
 
-    deliveries, site_config = {}, directory.site.read_config()
+    changes, site_config = {}, directory.site.read_config()
     timeout = _RESTRICTION_TIMEOUT if is_restriction or has_minimum else OPTIONAL_STEP_TIMEOUT
     for item in fetch_bound_studies(directory, timeout):
         if item != directory:
@@ -267,9 +267,8 @@ def _deliver_restrictions(
         config = item.read_config()
         approval = config.limit_approval(site_config)
         is_stopped = bool(config.export and approval and not approval.permits_export(config.export))
-        is_changed = (is_restriction and item == directory) or (has_minimum and is_stopped)
-        deliveries[item] = deliver_restriction(item, timeout, is_changed=is_changed)
-    return deliveries
+        changes[item] = (is_restriction and item == directory) or (has_minimum and is_stopped)
+    return deliver_restrictions(changes, timeout)
 
 
 def _warn_about_further_studies(directory: "SiteDirectory", excluded_names: set[str]) -> None:

@@ -193,13 +193,17 @@ def catch_up_history(directory: "SiteDirectory") -> bool:
 
 def catch_up_studies(directory: "SiteDirectory") -> list["SiteDirectory"]:
     """Precedes a command that binds every study. Return `directory`, and the further studies within it."""
-    from fedcausal.site.lifecycle.studies import fetch_bound_studies, prepare_study_directory
+    from fedcausal.site.lifecycle.studies import (
+        fetch_bound_studies,
+        list_known_study_names,
+        prepare_study_directory,
+    )
 
     # The delivery of the command asks again, and reports the failure.
     with suppress(FedcausalError):
         for study in fetch_bound_studies(directory, OPTIONAL_STEP_TIMEOUT)[1:]:
             catch_up_history(study)
-    studies = list(map(directory.select_study, directory.list_study_names()))
+    studies = list(map(directory.select_study, list_known_study_names(directory)))
     for study in studies:
         prepare_study_directory(study)
     return [directory, *studies]

@@ -79,12 +79,11 @@ def _deliver_retraction(
     directory: "SiteDirectory", searched: list["SiteDirectory"], changed: list["SiteDirectory"]
 ) -> None:
     """Also a study without a change is checked, since an earlier command may not have been delivered."""
-    from fedcausal.site.lifecycle.delivery import deliver_restriction
+    from fedcausal.site.lifecycle.delivery import deliver_restrictions
     from fedcausal.site.lifecycle.studies import fetch_bound_studies
 
     studies = fetch_bound_studies(directory, COORDINATOR_TIMEOUT)
-    for item in studies:
-        deliver_restriction(item, COORDINATOR_TIMEOUT, is_changed=item in changed)
+    deliver_restrictions({item: item in changed for item in studies}, COORDINATOR_TIMEOUT, is_retraction=True)
     for item in set(studies).difference(searched):
         raise UnavailableError(f"the records of study {item.study_name!r} were not known yet")
 

@@ -1,11 +1,12 @@
 """Makes sure that the coordinator has an offer that follows the steward's last command."""
 
 import time
+from collections.abc import Mapping
 from contextlib import ExitStack, suppress
 from typing import Literal
 
 from fedcausal.api.site_messages import Consent
-from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
+from fedcausal.protocol.errors import AuthorizationError, InputError, NotFoundError, UnavailableError
 from fedcausal.site.publication.authorization import build_authority
 from fedcausal.site.publication.offer import build_empty_offer
 from fedcausal.site.service.coordinator_link import CoordinatorLink
@@ -25,16 +26,36 @@ _DELIVERY_CHECK_INTERVAL = 0.1
 Delivery = Literal["current", "confirmed", "emptied"]
 
 
-def deliver_restriction(directory: SiteDirectory, retry_timeout: float, *, is_changed: bool) -> Delivery:
+def deliver_restrictions(
+    changes: Mapping[SiteDirectory, bool], retry_timeout: float, *, is_retraction: bool = False
+) -> dict[SiteDirectory, Delivery]:
+    """`changes` has each study's `is_changed`. A study that has removed the site delays no other one."""
+    deliveries, errors = {}, []
+    for directory, is_changed in changes.items():
+        try:
+            deliveries[directory] = _deliver_restriction(directory, retry_timeout, is_changed, is_retraction)
+        except AuthorizationError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
+    return deliveries
+
+
+def _deliver_restriction(
+    directory: SiteDirectory, retry_timeout: float, is_changed: bool, is_retraction: bool
+) -> Delivery:
     """Return once the stored offer permits nothing that the steward withholds, or raise FedcausalError.
 
     New graphs would otherwise use the stored answers. With `is_changed`, even a permitted offer is replaced,
     because a wider one may be in flight. Unless a running service sends the new offer, it is an empty one.
     """
     with open_link(directory, retry_timeout) as link:
-        if not is_changed and _is_permitted(directory, link.get_consent()):
-            return "current"
         config = directory.read_config()
+        if not is_changed and _is_permitted(directory, consent := link.get_consent()):
+            # A coordinator of an earlier release cannot show that it has received a retraction.
+            is_unknown = consent.cohort_ids is None and consent.variable_names
+            if not (is_unknown and is_retraction and config.retractions):
+                return "current"
         can_serve = not (
             config.has_conflict or directory.list_missing_cohorts(config.list_required_entries())
         )

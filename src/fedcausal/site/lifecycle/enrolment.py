@@ -22,6 +22,7 @@ from fedcausal.site.storage.directory import (
     DamagedConfigError,
     SiteDirectory,
     append_command,
+    move_identifier_copies,
     read_secret,
 )
 from fedcausal.transport.connection import Credential, write_credential
@@ -89,6 +90,7 @@ def enrol_site(
         if checkpoint_path is not None:
             _prepare_checkpoint(directory, checkpoint_path, previous_path)
             if str(checkpoint_path.resolve()) != previous_path:
+                move_identifier_copies(previous_path, str(checkpoint_path.resolve()))
                 history = append_command(history, commands.MoveCheckpoint(str(checkpoint_path.resolve())))
         write_credential(directory.credential_path, invitation)
         directory.write_history(history)

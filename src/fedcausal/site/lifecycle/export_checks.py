@@ -152,6 +152,10 @@ def keep_additions(
     So a new dictionary or a new column removes no record. Raise InputError if records would be dropped.
     """
     (entry,), earlier = snapshot.cohorts, config.newest_snapshot
+    if earlier:
+        # Also without a kept addition, or the size of the sealed history would show equal records.
+        dictionaries = tuple(item for item in earlier.list_dictionaries() if item != snapshot.dictionary)
+        snapshot = replace(snapshot, addition_dictionaries=dictionaries)
     if earlier and not snapshot.extraction and has_same_records(directory, entry, earlier.cohorts[0]):
         first, *additions = earlier.cohorts
         columns, earlier_columns = (
@@ -173,8 +177,7 @@ def keep_additions(
                 )
                 for other in additions
             )
-            dictionaries = tuple(item for item in earlier.list_dictionaries() if item != snapshot.dictionary)
-            return replace(snapshot, cohorts=(entry, *kept), addition_dictionaries=dictionaries)
+            return replace(snapshot, cohorts=(entry, *kept))
     if earlier:
         _check_dropped_records(directory, entry, earlier)
     elif config.corrected_entry and entry.row_count:

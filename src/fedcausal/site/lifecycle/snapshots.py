@@ -149,7 +149,10 @@ def add_cohort(
             same := find_same_addition(directory, table, entry, config.export.valid_snapshot)
         ):
             # Only the waiting export lacks these patients.
-            entry, snapshots = same if same.content_digest == entry.content_digest else entry, [newest]
+            snapshots = [newest]
+            if same.content_digest == entry.content_digest:
+                # `same` is adapted to the dictionary of the export in service.
+                entry = replace(same, omitted_names=entry.omitted_names, hidden_names=())
         disjoint_names, cause = set[str](), ""
         for snapshot in reversed(snapshots):
             others = _list_compared_entries(directory, snapshot, newest)

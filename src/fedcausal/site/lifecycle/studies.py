@@ -1,17 +1,19 @@
 """Lists a site's further studies, and creates and repairs their directories."""
 
+import glob
 from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from fedcausal.protocol.errors import InputError, NotFoundError
+from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
 from fedcausal.protocol.study_names import DEFAULT_STUDY, MAX_FURTHER_STUDY_COUNT, is_study_name
 from fedcausal.site.lifecycle import commands
 from fedcausal.site.lifecycle.enrolment import read_remaining_history
 from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.replicated_history import open_link
-from fedcausal.site.storage.checkpoint import Checkpoint, write_checkpoint
-from fedcausal.site.storage.directory import SiteDirectory, append_command
+from fedcausal.site.storage.checkpoint import Checkpoint, read_checkpoint, write_checkpoint
+from fedcausal.site.storage.directory import SiteDirectory, append_command, move_identifier_copies
+from fedcausal.site.storage.sealed_history import unseal_history
 
 _COORDINATOR_TIMEOUT = 30.0
 
@@ -47,12 +49,32 @@ def fetch_bound_studies(directory: SiteDirectory, retry_timeout: float) -> list[
     # A coordinator of an earlier release cannot tell.
     with open_link(directory, retry_timeout) as link, suppress(NotFoundError):
         names = link.get_consent().study_names
-    names = [name for name in names or directory.list_study_names() if name != DEFAULT_STUDY]
+    names = [name for name in names or list_known_study_names(directory) if name != DEFAULT_STUDY]
     studies = list(map(directory.select_study, filter(is_study_name, names[:MAX_FURTHER_STUDY_COUNT])))
     for study in studies:
         if not study.config_path.exists():
             prepare_study_directory(study)
     return [directory, *studies]
+
+
+def list_known_study_names(directory: SiteDirectory) -> list[str]:
+    """Return the further studies that have a directory or a checkpoint.
+
+    The coordinator names no study from which the site is removed, and the operator can add it again.
+    """
+    config, names = directory.read_config(), set(directory.list_study_names())
+    if config.checkpoint_path and not directory.is_further_study:
+        site_path = Path(config.checkpoint_path)
+        for path in site_path.parent.glob(f"{glob.escape(site_path.name)}.*"):
+            name = path.name.removeprefix(f"{site_path.name}.")
+            # Each study has its own key, so another file with that prefix, such as a backup, does not unseal.
+            with suppress(FedcausalError):
+                sealed = is_study_name(name) and read_checkpoint(path).history
+                if sealed and unseal_history(
+                    sealed, directory.select_study(name).read_keys(), config.site_name
+                ):
+                    names.add(name)
+    return sorted(names - {DEFAULT_STUDY})
 
 
 def prepare_study_directory(directory: SiteDirectory) -> None:
@@ -73,6 +95,7 @@ def prepare_study_directory(directory: SiteDirectory) -> None:
             command = commands.MoveCluster if history.config.cluster_fingerprint else commands.Enrol
             history = append_command(history, command(fingerprint, 0))
         if checkpoint_path and history.config.checkpoint_path != checkpoint_path:
+            move_identifier_copies(history.config.checkpoint_path, checkpoint_path)
             history = append_command(history, commands.MoveCheckpoint(checkpoint_path))
         if checkpoint_path and not Path(checkpoint_path).exists():
             write_checkpoint(Path(checkpoint_path), Checkpoint())

@@ -303,7 +303,7 @@ class SiteDirectory:
                 target.mkdir(mode=0o700, exist_ok=True)
                 write_atomically(copy, source.read_bytes(), mode=0o600)
         # A directory that has yet to catch up lists none of the copies.
-        for path in target.glob("*") if config.export else ():
+        for path in target.glob("*") if config.export or config.retractions else ():
             if path.name not in {entry.directory_name for entry in entries}:
                 path.unlink()
 
@@ -395,6 +395,18 @@ class SiteDirectory:
             except BlockingIOError as error:
                 raise LockedError(f"another `fedcausal site {purpose}` is running in {path}") from error
             yield
+
+
+def move_identifier_copies(earlier_path: str | None, checkpoint_path: str) -> None:
+    """Move the hashes of retracted additions from beside one checkpoint to its successor."""
+    source, target = map(_get_retraction_directory, (earlier_path or checkpoint_path, checkpoint_path))
+    # The earlier checkpoint's disk may have failed.
+    with suppress(OSError):
+        if source.exists() and source.resolve() != target.resolve():
+            target.mkdir(mode=0o700, exist_ok=True)
+            for path in source.iterdir():
+                write_atomically(target / path.name, path.read_bytes(), mode=0o600)
+            shutil.rmtree(source)
 
 
 def _get_retraction_directory(checkpoint_path: str) -> Path:
