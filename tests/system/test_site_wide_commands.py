@@ -1,6 +1,9 @@
 """A command without --study binds a further study, also without the service or the study's directory."""
 
 import shutil
+from pathlib import Path
+
+import pytest
 
 from fedcausal.client import Client
 from fedcausal.site.storage.directory import SiteDirectory
@@ -45,7 +48,15 @@ def test_minimum_retraction_and_recovery_cover_a_further_study(deployment, renal
     wait_until(lambda: list_states(renal) == ["online", "no_export"])
 
 
-def test_retraction_covers_a_lost_study_that_has_removed_the_site(deployment, renal_directory, tmp_path):
+UNKNOWN_STUDY_XFAIL = pytest.mark.xfail(
+    strict=True, reason="the coordinator names only the site's memberships"
+)
+
+
+@pytest.mark.parametrize("has_checkpoint", [True, pytest.param(False, marks=UNKNOWN_STUDY_XFAIL)])
+def test_retraction_covers_a_lost_study_that_has_removed_the_site(
+    deployment, renal_directory, tmp_path, has_checkpoint
+):
     admin, (node, _) = ("-c", deployment.admin_path), deployment.cluster.sites.values()
     path, directory = tmp_path / "default/sites/site0.parquet", SiteDirectory(node.directory)
     node.kill()
@@ -56,6 +67,8 @@ def test_retraction_covers_a_lost_study_that_has_removed_the_site(deployment, re
     shutil.rmtree(node.directory / "further-studies")
     checkpoint_path = directory.read_config().checkpoint_path
     shutil.copy(checkpoint_path, f"{checkpoint_path}.backup")
+    if not has_checkpoint:
+        Path(f"{checkpoint_path}.renal").unlink()
 
     assert "Study renal: To be retracted" in read_output("site", "retract", node.directory, path, "--yes")
     assert directory.list_study_names() == ["renal"]
