@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedcausal.client import Client
+from fedcausal.effects.fit_messages import EffectRequest, FitRequest
 from fedcausal.evidence.bundle.archive import BundleReader
 from fedcausal.evidence.bundle.stored_answers import load_inspector
 from fedcausal.evidence.explanation.explainer import PairExplainer
@@ -85,6 +86,16 @@ def check_new_graph_is_verified(client, cluster, directory, release):
     assert read_graph(directory / "reference") == LocalGraph(directory / "new.zip").document
 
 
+def check_new_fit_is_not_in_earlier_bundle(client, directory):
+    [status] = client.run_fits(FitRequest((EffectRequest("lab_2", "condition_5"),)))
+    assert status.state == "finished"
+    client.download_evidence(directory / "new.zip")
+    assert any(name.startswith("fits/") for name in read_members(directory / "new.zip"))
+    client.download_results(SEARCH_ID, directory / "after-fit")
+    expected_members = read_members(directory / "results/evidence.zip")
+    assert read_members(directory / "after-fit/evidence.zip") == expected_members
+
+
 def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(tmp_path):
     # One test for all releases, because their replicas listen on the same ports, which a restore probes.
     replicas = [f"--replica=127.0.0.1:{address.api_port}" for address in ADDRESSES]
@@ -119,6 +130,9 @@ def test_stored_clusters_restore_and_start_with_their_graphs_tests_and_ledgers(t
             status = client.wait_for_search(client.submit_search().search_id, timeout=300)
             assert status.sites == graph.sites
             check_new_graph_is_verified(client, cluster, directory, release)
+            # Its answers stay in service, and its allowance for fits is unspent.
+            if release == "0.8.0":
+                check_new_fit_is_not_in_earlier_bundle(client, directory)
         for name, node in cluster.sites.items():
             assert list_charges(node.directory)[: len(charges[name])] == charges[name]
 

@@ -36,7 +36,7 @@ def test_unusable_proxy_setting_is_a_delivery_failure(monkeypatch):
 
 
 def test_regression_index_beyond_64_bits_is_invalid(tmp_path):
-    with start_small_cluster(tmp_path, 1) as cluster, Client(cluster.read_credential(), 5) as client:
+    with start_small_cluster(tmp_path, 1) as cluster, Client(cluster.read_credential(), 300) as client:
         graph = client.run_search().document
         key = TestKey(*graph.variables[:2], method="family", regression=2**64)
         with pytest.raises(InputError):

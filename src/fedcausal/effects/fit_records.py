@@ -17,6 +17,8 @@ from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
 FIT_CODE_VERSION = 4
+# The test code version of the first release with each fit code version.
+_FIRST_TEST_CODE_VERSIONS = {1: 8, 2: 9, 3: 10, 4: 11}
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
 # Each round is one query to each cohort.
@@ -153,7 +155,10 @@ class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
         """A fit outlasts added cohorts and sites, but not the replacement of a cohort that it read.
 
         Every round depends on all of its sites, so one that withholds its evidence conceals the whole fit.
+        A graph has no fit of a later release, which the release that verifies the graph could not repeat.
         """
+        if _FIRST_TEST_CODE_VERSIONS.get(self.code_version, 0) > roster.test_code_version:
+            return False
         cohorts = {(site.name, cohort.cohort_id) for site in roster.sites for cohort in site.cohorts}
         used = [*self.sources, *((cohort.site, cohort.cohort_id) for cohort in self.cohorts)]
         return all(key in cohorts and key[0] not in withheld_sites for key in used)
