@@ -258,7 +258,7 @@ def _open_study(
 
     from fedcausal.discovery.validation import check_settings
     from fedcausal.protocol.population_definition import apply_population
-    from fedcausal.simulation.local_study import open_study
+    from fedcausal.simulation.local_study import check_population_variables, open_study
 
     name, population = settings.population_name, base.population if base else UNSET
     study = open_study(directory, where, name or (population.name if population else ""))
@@ -273,6 +273,9 @@ def _open_study(
     if settings.population and settings.kind == "official":
         settings = replace(settings, kind="exploratory")
     check_settings(settings, study.dictionary)
+    # A roster has only sites that can select the population.
+    if base is None:
+        check_population_variables(study)
     return study, settings
 
 
