@@ -9,6 +9,6 @@ A follower also logged a traceback when its leader failed during a download.
 
 **Fix.** [Downloads share at most three files](../shared-downloads.md), whose writes stop at the log's reserve. `TCP_USER_TIMEOUT` closes a connection that accepts nothing for 60 s. An expected error during a response is logged as one line.
 
-**Cost.** A fourth bundle waits for one of the three. A replica with under 1 GiB free (a tenth of a smaller volume) serves no bundle, so `cluster archive` needs a larger volume first.
+**Cost.** A fourth bundle waits for one of the three. A replica with under 1 GiB free (a tenth of a smaller volume) serves bundles [only to admins](archive-needs-space-and-slot.md).
 
 **Test.** `tests/coordinator/test_shared_bundles.py`.

@@ -14,6 +14,7 @@ from fedcausal.coordinator import archive
 from fedcausal.coordinator.archive import archive_searches, build_directory_name
 from fedcausal.coordinator.evidence_copy import compute_evidence_digest
 from fedcausal.coordinator.state.commands.searches import DeleteSearch
+from fedcausal.coordinator.storage import bundle_files, free_space
 from fedcausal.coordinator.storage.backup import write_backup
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME, BundleReader
 from fedcausal.evidence.verification.verifier import verify_bundle
@@ -278,3 +279,20 @@ def test_search_of_an_earlier_roster_gets_its_signatures_or_moves_without_them(t
         if change == "superseded":
             wait_until(lambda: api.GET_EVIDENCE_BUNDLE.call(cluster.admin, search_id="old") != content, 60)
         assert "old" in run_archive(cluster, tmp_path / "archive")
+
+
+def test_search_is_archived_from_a_volume_that_refuses_analysts(cluster, search_id, tmp_path, monkeypatch):
+    """Only the replica's own process sees this volume: 72 MiB are free, and 1 GiB is reserved."""
+    for module in (bundle_files, free_space):
+        monkeypatch.setattr(module, "measure_free_space", lambda path: (72 << 20, 1 << 30))
+    path = api.GET_EVIDENCE_BUNDLE.path.format(search_id=search_id)
+    headers = {"Authorization": f"Bearer {cluster.analyst.credential.token}"}
+    assert cluster.http.get(cluster.analyst.url + path, headers=headers).status_code == 503
+    assert run_archive(cluster, tmp_path) == [search_id]
+
+
+def test_deletion_needs_no_slot_of_the_downloads(cluster, search_id, tmp_path, monkeypatch):
+    request = api.DeletionRequest(compute_evidence_digest(save_bundle(cluster, search_id, tmp_path)))
+    monkeypatch.setattr(bundle_files, "MAX_REQUEST_COUNT", 0)
+    api.DELETE_SEARCH.call(cluster.admin, request, search_id=search_id)
+    assert not list_old_ids(cluster)

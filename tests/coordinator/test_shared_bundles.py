@@ -124,6 +124,17 @@ def test_bundle_gives_up_the_space_that_the_log_needs(cluster, search_id, files,
     assert get_bundle(cluster, search_id).content == expected
 
 
+def test_export_file_of_an_admin_leaves_a_part_of_the_reserve(tmp_path, monkeypatch):
+    (path := tmp_path / "bundle").touch()
+    monkeypatch.setattr(
+        free_space, "measure_free_space", lambda fd: (300_000 - os.fstat(fd).st_size, 32 * 50_000)
+    )
+    with pytest.raises(UnavailableError), free_space.open_export_file(str(path), is_for_admin=True) as file:
+        for _ in range(3):
+            file.write(bytes(100_000))
+    assert 100_000 < path.stat().st_size <= 250_000
+
+
 def test_export_file_stops_growing_at_the_reserve(tmp_path, monkeypatch):
     (path := tmp_path / "bundle").touch()
     monkeypatch.setattr(free_space, "measure_free_space", lambda fd: (300_000 - os.fstat(fd).st_size, 50_000))

@@ -193,3 +193,25 @@ def test_download_outlasts_the_retry_timeout_only_while_it_waits_for_a_slot(serv
         server.respond = lambda: (200, {"Content-Length": 8}, b"abcd")
     with pytest.raises(UnavailableError):
         download_file(user)
+
+
+@pytest.mark.xfail(strict=True, reason="no probe is sent for 3 s after a response's last byte")
+def test_replica_that_pauses_during_its_response_is_left_after_a_second(servers, user, monkeypatch):
+    start_time = time.monotonic()
+    clock = type("Clock", (), {"monotonic": lambda: start_time})
+
+    def generate_chunks():
+        servers[0].is_running.clear()
+        yield b"first"
+        # For the attempt, the pause lasts 1.5 s, however slow the machine is.
+        wait_until(lambda: download.attempt.received_at > start_time)
+        received_at = download.attempt.received_at
+        clock.monotonic = lambda: received_at + 1.5
+        servers[0].is_running.wait(5)
+        yield b"last"
+
+    monkeypatch.setattr(transfer, "time", clock)
+    servers[0].respond = lambda: (200, {"Content-Length": 9}, generate_chunks())
+    download = transfer.Transfer(output := io.BytesIO())
+    user.send_request("GET", "/path", transfer=download)
+    assert output.getvalue() == b"1"

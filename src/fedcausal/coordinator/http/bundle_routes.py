@@ -83,9 +83,12 @@ async def get_verifier_file(context: Context) -> Response:
 
 
 async def compute_member_digests(context: Context, graph: messages.GraphReference) -> dict[str, str]:
-    """Return the digest of each member of the graph's bundle, except for the explanations."""
-    file = await _hold_bundle(context, graph, await _build_signing(context, graph))
-    return file.head.manifest.digests
+    """Return the digest of each member of the graph's bundle, except for the explanations.
+
+    It uses no file, so that a deletion needs neither disk space nor a slot that downloads hold.
+    """
+    task = await _build_task(context, graph, await _build_signing(context, graph))
+    return msgspec.json.decode(await context.node.services.run_export_task(task), type=dict[str, str])
 
 
 async def _build_signing(context: Context, graph: messages.GraphReference) -> Signing | None:
@@ -94,28 +97,33 @@ async def _build_signing(context: Context, graph: messages.GraphReference) -> Si
     return Signing(key, graph.search_id, graph.published_at) if key and is_signed else None
 
 
-async def _hold_bundle(
-    context: Context,
-    graph: messages.GraphReference,
-    signing: Signing | None,
-    explanations_digest: str | None = None,
-) -> BundleFile:
+async def _build_task(
+    context: Context, graph: messages.GraphReference, signing: Signing | None
+) -> messages.WriteBundle:
     keys, withheld_sites, answer_segments = [], list(graph.roster.withheld_sites), []
     for name, cohort_id in collect_cohorts(await context.node.store.read_roster(graph.roster_version)):
         cohort = context.state.sites[name].cohorts[cohort_id]
         keys.append(CohortKey(name, cohort_id, cohort.public_key, cohort.signature if signing else b""))
         if name not in withheld_sites:
             answer_segments += cohort.answer_segments
+    is_for_admin = context.has_role("admin")
+    return messages.WriteBundle(graph, keys, withheld_sites, answer_segments, "", signing, is_for_admin)
+
+
+async def _hold_bundle(
+    context: Context, graph: messages.GraphReference, signing: Signing | None, explanations_digest: str | None
+) -> BundleFile:
+    task = await _build_task(context, graph, signing)
 
     async def write_head(path: str) -> UnfinishedBundle:
-        task = messages.WriteBundle(graph, keys, withheld_sites, answer_segments, path, signing)
-        return msgspec.json.decode(await context.node.services.run_export_task(task), type=UnfinishedBundle)
+        result = await context.node.services.run_export_task(replace(task, output_path=path))
+        return msgspec.json.decode(result, type=UnfinishedBundle)
 
     # The reference has the consent and the fits. A signed bundle omits the answers that its graph does not
     # rest on, so those of a running search do not cause another copy.
-    inputs = replace(graph, explanations_digest=""), keys, signing or answer_segments
+    inputs = replace(graph, explanations_digest=""), task.keys, signing or task.answer_segments
     key = context.node.store.study_name, msgspec.msgpack.encode(inputs)
-    return await context.node.bundle_files.hold_file(key, write_head, explanations_digest)
+    return await context.node.bundle_files.hold_file(key, write_head, explanations_digest, task.is_for_admin)
 
 
 async def _read_chunks(file: BundleFile, start: int, stop: int) -> AsyncIterator[bytes]:

@@ -8,7 +8,12 @@ import time
 from collections.abc import Awaitable, Callable, Hashable
 from pathlib import Path
 
-from fedcausal.coordinator.storage.free_space import measure_free_space, open_export_file, require_free_space
+from fedcausal.coordinator.storage.free_space import (
+    measure_free_space,
+    open_export_file,
+    require_free_space,
+    scale_reserve,
+)
 from fedcausal.evidence.bundle.archive import Signing, UnfinishedBundle, finish_bundle
 from fedcausal.protocol.errors import OverloadedError, UnavailableError
 
@@ -33,7 +38,10 @@ class BundleFile:
     head: UnfinishedBundle
     head_digest: str
 
-    def __init__(self, directory: Path, write_head: BundleWriter, read_slots: asyncio.Semaphore) -> None:
+    def __init__(
+        self, directory: Path, write_head: BundleWriter, read_slots: asyncio.Semaphore, is_for_admin: bool
+    ) -> None:
+        self.is_for_admin = is_for_admin
         self.request_count = 0
         self.created_at = self.released_at = time.monotonic()
         self.is_discarded = False
@@ -44,7 +52,7 @@ class BundleFile:
         self._finish_lock = asyncio.Lock()
         descriptor, path = tempfile.mkstemp(dir=directory)
         os.close(descriptor)
-        self._file = open_export_file(path)
+        self._file = open_export_file(path, is_for_admin)
         self._head_task = asyncio.create_task(self._write_head(path, write_head))
         self._head_task.add_done_callback(lambda task: self._handle_head_result(path, task))
         # The last write. It outlives a cancelled request, and the file stays open until it has ended.
@@ -135,11 +143,11 @@ class BundleFiles:
         self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_READ_COUNT)
 
     async def hold_file(
-        self, key: Hashable, write_head: BundleWriter, explanations_digest: str | None = None
+        self, key: Hashable, write_head: BundleWriter, explanations_digest: str | None, is_for_admin: bool
     ) -> BundleFile:
         """Return a file with its head, held until the calling task, which is one request, ends.
 
-        `key` must cover everything that determines the head.
+        `key` must cover everything that determines the head. `is_for_admin` selects a new file's reserve.
         """
         if sum(file.request_count for file in self._files.values()) >= MAX_REQUEST_COUNT:
             raise OverloadedError(f"this replica already serves {MAX_REQUEST_COUNT} downloads of bundles")
@@ -154,8 +162,8 @@ class BundleFiles:
         if key not in self._files:
             self._directory.mkdir(exist_ok=True)
             self._free_slot()
-            require_free_space(self._directory)
-            self._files[key] = BundleFile(self._directory, write_head, self._read_slots)
+            require_free_space(self._directory, 0, is_for_admin)
+            self._files[key] = BundleFile(self._directory, write_head, self._read_slots, is_for_admin)
         file, request_task = self._files[key], asyncio.current_task()
         assert request_task is not None
 
@@ -186,7 +194,7 @@ class BundleFiles:
         free_bytes, reserve = await asyncio.to_thread(measure_free_space, self._directory)
         for key, file in list(self._files.items()):
             is_expired = time.monotonic() - file.released_at > _IDLE_TIMEOUT or free_bytes < 2 * reserve
-            if free_bytes < reserve or (file.is_idle and is_expired):
+            if free_bytes < scale_reserve(reserve, file.is_for_admin) or (file.is_idle and is_expired):
                 self._files.pop(key).discard()
 
     def close(self) -> None:

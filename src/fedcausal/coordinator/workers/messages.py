@@ -211,7 +211,7 @@ class CompareGraphs(Message, frozen=True):
 
 
 class WriteBundle(Message, frozen=True):
-    """The result is the `UnfinishedBundle` at `output_path`."""
+    """The result is the `UnfinishedBundle` at `output_path`, or only its members' digests without a path."""
 
     graph: GraphReference
     keys: list[CohortKey]
@@ -221,6 +221,8 @@ class WriteBundle(Message, frozen=True):
     output_path: str
     # None for a graph of a release that did not sign bundles.
     signing: Signing | None
+    # Selects the reserve of free space.
+    is_for_admin: bool = False
 
 
 Task = (

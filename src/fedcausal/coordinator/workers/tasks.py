@@ -27,7 +27,12 @@ from fedcausal.effects.fit import advance_fit, read_answers
 from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
 from fedcausal.effects.planning import prepare_fits
 from fedcausal.evidence.bundle.answer_selection import select_answers
-from fedcausal.evidence.bundle.archive import BundleContent, UnfinishedBundle, start_bundle
+from fedcausal.evidence.bundle.archive import (
+    BundleContent,
+    UnfinishedBundle,
+    compute_head_digests,
+    start_bundle,
+)
 from fedcausal.evidence.bundle.stored_answers import list_irregular_names
 from fedcausal.evidence.concealment import Concealment, is_standard
 from fedcausal.evidence.description.summaries import describe_variables
@@ -274,7 +279,7 @@ class TaskRunner:
             self._thread_count,
         ).encode()
 
-    def _write_bundle(self, task: messages.WriteBundle) -> UnfinishedBundle:
+    def _write_bundle(self, task: messages.WriteBundle) -> UnfinishedBundle | dict[str, str]:
         answer_segments = self._channel.read_segments(task.answer_segments)
         answers = (item for segment in answer_segments for item in decode_answer_segment(segment).values())
         roster = self._read_roster(task.graph.roster)
@@ -304,7 +309,9 @@ class TaskRunner:
             fits=fits,
             verifier=dict(task.graph.verifier),
         )
-        with open_export_file(task.output_path) as file:
+        if not task.output_path:
+            return compute_head_digests(content)
+        with open_export_file(task.output_path, task.is_for_admin) as file:
             return start_bundle(file, content)
 
     def _get_graph_inspector(self, graph: messages.GraphReference) -> Inspector:

@@ -135,6 +135,11 @@ def start_bundle(file: IO[bytes], content: BundleContent) -> UnfinishedBundle:
         return UnfinishedBundle(_write_first_members(archive, content), file.tell())
 
 
+def compute_head_digests(content: BundleContent) -> dict[str, str]:
+    """Return the digests of the members that `start_bundle` writes."""
+    return {name: compute_digest(member) for name, member in _generate_members(content)}
+
+
 def finish_bundle(
     file: IO[bytes], bundle: UnfinishedBundle, explanations: bytes, signing: Signing | None
 ) -> None:
