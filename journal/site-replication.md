@@ -25,6 +25,7 @@ The last three rows include this release's fixes of dates and censoring. The goa
 | Seed 201, which showed [a bug](bugs/noisy-profile-residuals.md) | 0, 0 | 84.9%, 83.0% | 0, 0 |
 
 A record grows from 60 to 72 bytes. A clinical search has 13% to 36% more tests. Studies of 500 million rows were not run.
+With all of this release's fixes, `run` on `consortium` seed 811 (12 sites, 120 variables, 3 million rows) takes 13.4 s (13.2 to 14.5) against 11.9 s (11.4 to 12.4), and 2% more CPU time. Those are three alternating runs on 32 idle cores. The search's phases explain only 0.2 s of that.
 
 ## What each step gave
 
