@@ -1,0 +1,11 @@
+# Open: sites that lack a level count against its effect
+
+**Found by** an independent test, by a model.
+
+**Symptom.** One of four wards shifts y by 0.6 deviations, and 4 of 8 sites of 80,000 records have no such ward. For 9 of 10 seeds the edge is `unresolved` with support 0.2, because "some show the dependence and others exclude it". No site excludes it. Release 0.10.0 has the edge as `adjacent` for all 10, so this came with the [replication check](../site-replication.md).
+
+**Cause.** A family test has one cell for each site. A site without the level still gets an estimate there, of about 0, so `minority_odds` counts it as a site without the effect. The moment test omits such a site.
+
+**Fix.** None yet. A site that lacks the levels with most of the tested contrast should have no estimate.
+
+**Test.** `test_effect_of_a_level_that_half_of_the_sites_lack_is_adjacent` in `tests/accuracy/test_open_site_differences.py` is an expected failure.

@@ -1,0 +1,12 @@
+# Open: the artefact of one site gives a false edge through its nonlinear cells
+
+**Found by** an independent test, by a model.
+
+**Symptom.** x and y are effects of z at 8 sites of 80,000 records. At one site, 30% of the patients have both from a second analyzer, which reads 1.4 times as high. The pair is `adjacent` with support 1, "at 8 sites" and without a flag, and `explain` says that its tests stay dependent without any one site. That held for 3 of 3 seeds, and with the analyzer at 2 or 3 of 8 sites or 5 of 20. Release 0.10.0 has the same edge.
+
+**Cause.** The order puts z last, so only the moment test given z can object. A site has polynomial features only of a variable that is not normal there, so one site alone has that test's nonlinear cells, and they give its effect of 0.48.
+`project_cells` takes its direction from that site, and drops the seven others because they lack too much of it. Their main cell is about 0, against 0.49. `minority_odds` is then that of a single site, 0.10.
+
+**Fix.** None yet. The direction could use only the cells that most of the test's sites have, if one of those is significant.
+
+**Test.** `test_second_analyzer_at_one_site_gives_no_edge` in `tests/accuracy/test_open_site_differences.py` is an expected failure.
