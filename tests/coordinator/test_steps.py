@@ -292,6 +292,19 @@ def test_correction_of_a_retracted_export_gets_a_new_plan(consortium):
     assert roster.list_outside_contributors() == ["a"]
 
 
+def test_correction_gets_a_new_plan_while_refreshed_exports_wait_for_the_others(consortium):
+    first, charges = consortium.collect_roster(), consortium.list_charges("bcde")
+    consortium.sites["a"].exports.clear()
+    consortium.refresh_sites("ab", date(2027, 4, 5))
+    roster = consortium.collect_roster()
+    assert (roster.plan.base, roster.earlier_plans) == (None, (first.plan,))
+    assert roster.sites[1:] == first.sites[1:] and consortium.list_charges("bcde") == charges
+    consortium.refresh_sites("cde", date(2027, 4, 6))
+    refreshed = consortium.collect_roster()
+    assert refreshed.plan.rounds[0].sources[1].cohorts[0].cohort_id == "b 2027-04-05"
+    assert refreshed.earlier_plans == (roster.plan,)
+
+
 def test_removed_variable_leaves_the_answers_to_its_plan():
     consortium = FakeConsortium()
     for site in consortium.sites.values():

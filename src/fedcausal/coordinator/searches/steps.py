@@ -182,7 +182,8 @@ class _Collection:
         for name in unplanned:
             if not self._is_unplanned(name, candidates[name][-1]):
                 selected[name] = candidates[name][-1]
-        return selected, False
+        # A correction has no previous export with which it could wait.
+        return selected, self._has_retracted_source()
 
     def _is_unplanned(self, name: str, export: OfferedExport) -> bool:
         """A restore can lose the plan that a cohort has answered. The same sources then give it again."""
@@ -212,7 +213,7 @@ class _Collection:
         An export that has answered the plan without being its source counts too, so the order and the days
         of the refreshes do not matter.
         """
-        if any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids):
+        if self._has_retracted_source():
             return True
         counts = {name: self._sites[name].offer.noisy_record_count or 1 for name in exports}
         new_counts = [
@@ -221,6 +222,9 @@ class _Collection:
             if (name, export.first_cohort_id) not in self._source_ids
         ]
         return 2 * len(new_counts) >= len(counts) or 2 * sum(new_counts) >= sum(counts.values())
+
+    def _has_retracted_source(self) -> bool:
+        return any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids)
 
     def _is_retracted(self, name: str, cohort_id: str) -> bool:
         """A refresh leaves a previous export in the offer, and a retraction leaves none.
