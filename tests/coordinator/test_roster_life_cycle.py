@@ -380,13 +380,18 @@ def test_dictionary_in_service_serves_until_a_quorum_has_approved_the_new_one(cl
     first = cluster.wait_for_graph(cluster.submit_search())
     charge_counts = [site.charge_counts.copy() for site in sites]
     extended = build_dictionary([*DICTIONARY.variables, Variable("zinc", "continuous")])
+    expected_records = tuple(
+        replace(item, waiting=replace(item.waiting, has_waiting_dictionary=True))
+        for item in first.site_records
+    )
     api.SET_DICTIONARY.call(cluster.admin, extended)
     try:
         for site in sites[:4]:
             graph = cluster.wait_for_graph(cluster.submit_search())
             [note] = set(graph.notes) - set(first.notes)
             assert "has a newer dictionary" in note
-            assert replace(graph, notes=first.notes, site_records=first.site_records) == first
+            assert tuple(item for item in graph.notes if item != note) == first.notes
+            assert graph == replace(first, notes=graph.notes, site_records=expected_records)
             site.set_tables(*site.tables, dictionary=extended)
             site.send_offer()
         graph = check_graph(cluster, cluster.submit_search(), sites, {sites[4].name: "not_approved"})

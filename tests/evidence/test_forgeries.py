@@ -157,6 +157,12 @@ def test_cluster_cannot_change_what_a_site_states(search, path, name):
     assert list(get_problems(path, search.trusted_keys)) == list(get_problems(path)) == ["cohorts"]
 
 
+def test_cluster_cannot_misstate_the_outside_contributors(search, path):
+    graph = replace(search.graph, outside_contributors=(search.roster.sites[0].name,))
+    search.write_bundle(path, graph=graph)
+    assert "misstates the plan's contributors" in str(get_problems(path, search.trusted_keys))
+
+
 def test_cohort_without_its_signature_is_unchecked(search, path):
     first, *others = search.content.keys
     search.write_bundle(path, keys=[replace(first, signature=b""), *others])
