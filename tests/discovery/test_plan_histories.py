@@ -188,3 +188,21 @@ def test_lost_answers_make_no_claim_stronger(answered_count):
     reasons = [edge.status_reason for edge in graph.edges if {edge.source, edge.target} <= set(EFFECTS)]
     assert len(reasons) == 3 and all("query plan" in reason for reason in reasons)
     assert any("'site04' have no usable answer" in note for note in graph.notes)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a family whose products were chosen from a departed site's wrong export counts as a pair's test",
+)
+def test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge():
+    dictionary, tables = build_study(CASE, (600_000, *[30_000] * 5), 1)
+    name, table = next(iter(tables.items()))
+    tables[name] = MemoryTable(
+        {**table.columns, "age": table.columns["urate"], "urate": table.columns["age"]}
+    )
+    history = PlanHistory(dictionary, tables)
+    history.collect_roster()
+    history.withdrawn_names.add(name)
+
+    assert find_errors(CASE, history.search_graph()).keys() <= {"unresolved"}
