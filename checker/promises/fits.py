@@ -20,8 +20,14 @@ _EPOCHS_PER_YEAR = 4
 _TOLERANCE = 1e-9
 # In half-widths of the 95% interval. A valid interval misses by more with a probability below 1e-3.
 _MAX_ERROR = 3.0
-# In a failed fit's `detail`: that a request can continue it, and that it has reached the limit on retries.
-_RESUMABLE_TEXT, _RETRY_LIMIT_TEXT = "the same request continues the fit", "times in a row"
+# In a failed fit's `detail`, if a request can continue it.
+_RESUMABLE_TEXT = "the same request continues the fit"
+# The causes in docs/effects.md, except the limit on retries: no injected fault lasts long enough to reach it.
+_PERMITTED_FAILURE_PREFIXES = (
+    "over a fifth of the sites cannot answer",
+    "the fit did not converge",
+    "no site released the sums",
+)
 
 
 def list_fit_reads(observations: Observations) -> dict[str, list[tuple[Exchange, Json]]]:
@@ -93,10 +99,13 @@ def check_fit_charges(
 
 
 def check_fit_completion(observations: Observations) -> Iterator[str]:
-    """No injected fault lasts long enough to exhaust the retries, so that failure is a violation too."""
+    """Each fit ends as `finished`, or as `failed` with a permitted cause."""
     for fit_id, reads in list_fit_reads(observations).items():
         status = reads[-1][1]
-        if status["state"] not in FINAL_FIT_STATES or _RETRY_LIMIT_TEXT in status["detail"]:
+        is_permitted_failure = status["state"] == "failed" and status["detail"].startswith(
+            _PERMITTED_FAILURE_PREFIXES
+        )
+        if status["state"] != "finished" and not is_permitted_failure:
             yield f"fit {fit_id} is {status['state']} after every fault has ended: {status['detail']}"
 
 
