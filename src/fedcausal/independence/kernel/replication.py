@@ -47,7 +47,7 @@ def write_replication(
         if record.all_sites_z_score <= NOTABLE_Z and not _has_significant_cell(cells, start, stop):
             continue
         held_count = _pool_cohorts(cells, test, start, stop, main_counts[test], sites, site_cells, strata)
-        _find_direction(site_cells, held_count, stop - start, direction)
+        _find_direction(site_cells, held_count, stop - start, main_counts[test], direction)
         site_count = _project_sites(site_cells, held_count, stop - start, direction, figures, strata)
         if not site_count:
             continue
@@ -117,7 +117,9 @@ def _get_net_chi_square(site_cells: Floats, site: int, cell: int) -> float:
 
 
 @compile_subroutine
-def _find_direction(site_cells: Floats, site_count: int, cell_count: int, direction: Floats) -> None:
+def _find_direction(
+    site_cells: Floats, site_count: int, cell_count: int, main_count: int, direction: Floats
+) -> None:
     leading, largest = 0, -1.0
     for site in range(site_count):
         total = 0.0
@@ -126,11 +128,18 @@ def _find_direction(site_cells: Floats, site_count: int, cell_count: int, direct
         if total > largest:
             leading, largest = site, total
     square = 0.0
-    for cell in range(cell_count):
-        direction[cell] = site_cells[0, leading, cell] * (
-            _get_net_chi_square(site_cells, leading, cell) > MIN_CELL_CHI_SQUARE
-        )
-        square += direction[cell] * direction[cell]
+    for requires_majority in (True, False):
+        for cell in range(cell_count):
+            is_used = _get_net_chi_square(site_cells, leading, cell) > MIN_CELL_CHI_SQUARE
+            if is_used and requires_majority and cell >= main_count:
+                holder_count = 0
+                for site in range(site_count):
+                    holder_count += site_cells[1, site, cell] > 0
+                is_used = 2 * holder_count > site_count
+            direction[cell] = site_cells[0, leading, cell] * is_used
+            square += direction[cell] * direction[cell]
+        if square:
+            break
     if not square:
         direction[0] = square = 1.0
     for cell in range(cell_count):

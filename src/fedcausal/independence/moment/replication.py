@@ -18,7 +18,7 @@ import numpy as np
 
 from fedcausal.independence import parameters
 from fedcausal.independence.moment.covariances import Floats
-from fedcausal.independence.moment.statistic import NONLINEAR, StratumEstimate
+from fedcausal.independence.moment.statistic import MAIN, NONLINEAR, StratumEstimate
 from fedcausal.independence.parameters import EFFECT_FLOOR, SITE_Z
 
 
@@ -39,7 +39,8 @@ def measure_replication(
     if z_score <= parameters.NOTABLE_Z and max(chi_squares, default=0) <= SITE_Z**2:
         return Replication()
     sites = np.array([site for site, item in zip(stratum_sites, estimates, strict=True) if item])
-    effects, variances, bounds, is_dependent = project_cells(*pool_cohorts(strata, sites))
+    is_main = strata[0].groups[strata[0].groups <= NONLINEAR] == MAIN
+    effects, variances, bounds, is_dependent = project_cells(*pool_cohorts(strata, sites), is_main)
     if not len(effects):
         return Replication()
     # A power mean with the exponent 1 / 8 is close to the geometric mean, and needs no logarithm.
@@ -69,15 +70,21 @@ def pool_cohorts(strata: Sequence[StratumEstimate], sites: np.ndarray) -> tuple[
     return effect_sums / totals.clip(1e-100), totals, bound_sums / totals.clip(1e-100)
 
 
-def project_cells(effects: Floats, precisions: Floats, bounds: Floats) -> tuple[Floats, ...]:
+def project_cells(
+    effects: Floats, precisions: Floats, bounds: Floats, is_main: np.ndarray
+) -> tuple[Floats, ...]:
     """Return e_k, v_k, b_k, and whether any cells of the site show a dependence.
 
     e_k is the slope of the site's cells on the significant cells of the site with the greatest chi-square.
     A site that lacks those cells, such as the contrast of a level that it does not use, has no estimate.
+    An artefact can give one site polynomial features that the others do not need. So the nonlinear cells that
+    at most half of the sites have count only if no other cell is significant.
     """
     terms = np.maximum(np.abs(effects) - bounds, 0) ** 2 * precisions
     leading = np.maximum(terms - parameters.MIN_CELL_CHI_SQUARE, 0).sum(axis=1).argmax()
-    direction = effects[leading] * (terms[leading] > parameters.MIN_CELL_CHI_SQUARE)
+    is_significant = terms[leading] > parameters.MIN_CELL_CHI_SQUARE
+    is_shared = is_significant & (is_main | (2 * np.count_nonzero(precisions, axis=0) > len(precisions)))
+    direction = effects[leading] * (is_shared if is_shared.any() else is_significant)
     direction[0] += not direction.any()
     direction /= np.sqrt((direction**2).sum())
     has_cells = (direction**2 * (precisions > 0)).sum(axis=1) > parameters.MIN_PROJECTED_SHARE
