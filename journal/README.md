@@ -60,6 +60,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [hidden-records](hidden-records.md) | How effects treat suppressed levels and unmasked missing values |
 | [hidden-separators](hidden-separators.md) | False edges whose separating set is never tried |
 | [independent-accuracy-check](independent-accuracy-check.md) | Accuracy on generators that the simulator does not share |
+| [independent-site-generator](independent-site-generator.md) | False edges on a second generator of differing hospitals |
 | [integer-gram](integer-gram.md) | The Gram pass in 16-bit integers |
 | [kernel-cache](kernel-cache.md) | Compiled kernels shared by many processes |
 | [keys-of-former-replicas](keys-of-former-replicas.md) | What a cut-off or removed replica can still do |

@@ -63,3 +63,8 @@ by a challenge, an undefined test or a bound, and one pair counts in three night
 - A plan is not renewed by additions alone, or while under half of the sites and records ever refresh. Outdated shapes then widen the tests, and pairs become `unresolved`.
 - Two plans' learned shapes are different features, so a shape's test has only the cohorts of one plan.
 - A retraction is not recognized while the site offers no export. Other sites that refresh meanwhile answer the plan that it shaped.
+
+## Review of the oracle
+
+An independent review, by a model, found `checker/plan_histories.py` too lax. `find_violations` pools the kinds of wrong claim, so it passes 12 false edges against 0, and two of 20 histories without a confirmed edge.
+It samples no night between a retraction and its correction, and no site with a wrong export withdraws. It needs a limit for each kind and a floor for each history. With those, the recorded run's 16 separated clear edges against 8 may fail.

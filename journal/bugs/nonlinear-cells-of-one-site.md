@@ -1,4 +1,4 @@
-# Open: the artefact of one site gives a false edge through its nonlinear cells
+# The artefact of one site gave a false edge through its nonlinear cells
 
 **Found by** an independent test, by a model.
 
@@ -7,6 +7,8 @@
 **Cause.** The order puts z last, so only the moment test given z can object. A site has polynomial features only of a variable that is not normal there, so one site alone has that test's nonlinear cells, and they give its effect of 0.48.
 `project_cells` takes its direction from that site, and drops the seven others because they lack too much of it. Their main cell is about 0, against 0.49. `minority_odds` is then that of a single site, 0.10.
 
-**Fix.** None yet. The direction could use only the cells that most of the test's sites have, if one of those is significant.
+**Fix.** The direction omits the nonlinear cells that at most half of the sites have, unless no other cell is significant. The pair is `unresolved` with the analyzer at 1, 2 or 3 of 8 sites and at 5 of 20, for two seeds each.
 
-**Test.** `test_second_analyzer_at_one_site_gives_no_edge` in `tests/accuracy/test_open_site_differences.py` is an expected failure.
+**Cost.** Seeds 221-240 of the studies with differing sites have 4 false of 1,541 `adjacent` edges, against 3 of 1,539, and 94.0% of the clear edges against 93.9%.
+
+**Test.** `test_second_analyzer_at_one_site_gives_no_edge` in `tests/discovery/test_site_replication.py`.

@@ -17,18 +17,6 @@ def check_no_false_edge(case):
 
 
 @pytest.mark.parametrize(
-    "factor", [1.0, pytest.param(1.4, marks=mark_open_bug("only one site has the test's nonlinear cells"))]
-)
-def test_second_analyzer_at_one_site_gives_no_edge(factor):
-    def generate_columns(rng, row_count, site_index):
-        z = rng.normal(size=row_count)
-        scales = np.where((rng.random(row_count) < 0.3) & (site_index == 0), factor, 1)
-        return {name: scales * (10 + add_noise(rng, 0.7 * z)) for name in "xy"} | {"z": z}
-
-    check_no_false_edge(Case(generate_columns, FORK))
-
-
-@pytest.mark.parametrize(
     ("mean_gap", "threshold_gap"),
     [
         (0, 0),

@@ -202,3 +202,15 @@ def test_error_at_the_only_sites_with_power_gives_no_edge():
     case = create_assay_case(2)
 
     assert "false" not in find_errors(case, search_case(case, (300_000,) * 2 + (2_000,) * 6).graph)
+
+
+@pytest.mark.parametrize("factor", [1.0, 1.4])
+def test_second_analyzer_at_one_site_gives_no_edge(factor):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        scales = np.where((rng.random(row_count) < 0.3) & (site_index == 0), factor, 1)
+        return {name: scales * (10 + add_noise(rng, 0.7 * z)) for name in "xy"} | {"z": z}
+
+    case = Case(generate_columns, "z>x z>y")
+
+    assert "false" not in find_errors(case, search_case(case, (80_000,) * 8).graph)
