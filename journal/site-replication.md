@@ -14,8 +14,9 @@ Those tests are ordinary decided tests, so replay, `verify`, `explain` and conce
 | Seeds 1-40, tuned on | 5 of 3,009 | 91.9% | 3 of 3,206 | 5 of 3,739 |
 | Seeds 201-220, run once | 4 of 1,504 (0.27%) | 92.5% | 3 of 1,590 | 3 of 1,915 (0.16%) |
 | Seeds 221-240, run once after two further fixes | 3 of 1,539 (0.19%) | 93.9% | 1 of 1,596 | 7 of 2,084 (**0.34%**) |
+| Seeds 241-280, run once after [a further fix](bugs/nonlinear-cells-of-one-site.md) | 8 of 3,030 (0.26%) | 92.3% | 4 of 3,216 | 1 of 3,808 |
 
-The last three rows include this release's fixes of dates and censoring. The goal of 0.1% is not reached.
+All rows but the first include this release's fixes of dates and censoring. The goal of 0.1% is not reached.
 
 | Clinical study: 0.10.0, then now | False `adjacent` | Clear `adjacent` | Wrong marks |
 |---|---|---|---|

@@ -1,6 +1,5 @@
 """Differences between sites that still change the status of a pair. Each case has a control without them."""
 
-import numpy as np
 import pytest
 
 from testbed.accuracy_cases import add_noise
