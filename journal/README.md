@@ -51,7 +51,6 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [fault-campaign-of-0.8.0](fault-campaign-of-0.8.0.md) | Fault campaign of 0.8.0 |
 | [fault-campaign-of-0.9.0](fault-campaign-of-0.9.0.md) | Fault campaign of 0.9.0 |
 | [fault-campaign-of-0.10.0](fault-campaign-of-0.10.0.md) | Fault campaign of 0.10.0 |
-| [finds-of-0.11.0](finds-of-0.11.0/README.md) | Independent tests before release 0.11.0 |
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
 | [full-size](full-size.md) | The first user's full size |

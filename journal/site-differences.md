@@ -30,3 +30,7 @@ absence says something about every site. So any withheld site removes all such n
 
 With the privacy noise alone, 33% of the overall quartiles and 59% of the groups' means were within twice their noise (seeds 1-10). The histograms' cells and
 the interpolation dominate at these sizes. A floor of 0.005 on the error of a rank gave 78% and 87%. What remains is mostly rounded values, whose true quartile jumps by a step.
+
+## Unit notes in simulated studies
+
+The data check names "another unit" in simulated studies without a planted unit error. That is no bug. The simulator gives each site a calibration of its own, and the rows have the medians that the notes state: 10.0 against 3.95 for `lab_024` of `consortium` seed 811, with 12 sites and 120 variables.
