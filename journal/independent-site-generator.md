@@ -64,4 +64,5 @@ One joins the date to a condition, at 18 sites, and release 0.10.0 has it too. T
 
 Neither method keeps the `unresolved` list short. A study has 59 to 394 such pairs, against under 10 in the control, and 89% of them are no edge.
 
-Small studies with differences that this generator lacks still gave false edges: [a second analyzer at one site](bugs/nonlinear-cells-of-one-site.md), and [a threshold](bugs/threshold-under-differing-case-mix.md).
+Small studies with differences that this generator lacks still gave false edges: [a threshold](bugs/threshold-under-differing-case-mix.md), and [a second analyzer at one site](bugs/nonlinear-cells-of-one-site.md), which commit 85d30a23 fixed.
+Seeds 9101 to 9104 ran again after that commit, in 63 to 75 s. They had 1 false edge of 937, no wrong mark of 1,298 and no `separated` clear edge. Of their 1,015 clear edges, 902 were `adjacent`, against 907 before.
