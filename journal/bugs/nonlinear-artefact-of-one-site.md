@@ -1,0 +1,12 @@
+# Open: a purely nonlinear artefact of one site is adjacent
+
+**Found by** an independent test, by a model.
+
+**Symptom.** A date and y are independent at 8 sites of 80,000 records. At one site, y is 4 deviations higher during the middle 800 of 3,000 days. The pair is `adjacent` with an effect of 0.55 and support 1, "at 8 sites" and without a flag, against P7. That held for 5 of 5 seeds, with `reference` or `run`, and with the offset at 3 of 8 or 2 of 12 sites. A continuous variable gives the same edge as a date.
+Without the offset the pair has no edge, and with an offset of 1 deviation it is `unresolved`. Release 0.10.0 leaves the pair `unresolved`, for 3 of 3 seeds.
+
+**Cause.** Only that site has the pair's nonlinear cells, and its main cell is about 0, since the offset has no linear trend. No shared cell is significant, so `project_cells` uses the site's own cells, which [the earlier fix](nonlinear-cells-of-one-site.md) still allows. It then drops the seven other sites, and `minority_odds` is that of a single site, 0.10. The edge predates that fix.
+
+**Fix.** None yet.
+
+**Test.** `test_temporary_offset_at_one_site_gives_no_edge` in `tests/accuracy/test_open_artefact_of_one_site.py` has one expected failure.
