@@ -1,4 +1,4 @@
-# Open: a purely nonlinear artefact of one site is adjacent
+# A purely nonlinear artefact of one site was adjacent
 
 **Found by** an independent test, by a model.
 
@@ -7,6 +7,8 @@ Without the offset the pair has no edge, and with an offset of 1 deviation it is
 
 **Cause.** Only that site has the pair's nonlinear cells, and its main cell is about 0, since the offset has no linear trend. No shared cell is significant, so `project_cells` uses the site's own cells, which [the earlier fix](nonlinear-cells-of-one-site.md) still allows. It then drops the seven other sites, and `minority_odds` is that of a single site, 0.10. The edge predates that fix.
 
-**Fix.** None yet.
+**Fix.** A dependence in only those nonlinear cells that at most half of the sites have gets the greatest `minority_odds`, since the other sites cannot replicate it. The pair is `unresolved` with the offset at 1 or 3 of 8 sites and at 2 of 12.
 
-**Test.** `test_temporary_offset_at_one_site_gives_no_edge` in `tests/accuracy/test_open_artefact_of_one_site.py` has one expected failure.
+**Cost.** None of 16 true edges in small cases, most of them nonlinear, was lost (one seed).
+
+**Test.** `test_temporary_offset_at_one_site_gives_no_edge` in `tests/discovery/test_site_replication.py`.

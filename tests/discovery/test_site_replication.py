@@ -214,3 +214,15 @@ def test_second_analyzer_at_one_site_gives_no_edge(factor):
     case = Case(generate_columns, "z>x z>y")
 
     assert "false" not in find_errors(case, search_case(case, (80_000,) * 8).graph)
+
+
+@pytest.mark.parametrize("offset", [0, 1, 4])
+def test_temporary_offset_at_one_site_gives_no_edge(offset):
+    def generate_columns(rng, row_count, site_index):
+        days = rng.uniform(0, 3000, row_count)
+        is_affected = (site_index == 0) & (abs(days - 1500) < 400)
+        return {"day": days, "y": rng.normal(50, 1, row_count) + offset * is_affected}
+
+    case = Case(generate_columns, "", dates=("day",))
+
+    assert "false" not in find_errors(case, search_case(case, (80_000,) * 8).graph)

@@ -47,7 +47,7 @@ def write_replication(
         if record.all_sites_z_score <= NOTABLE_Z and not _has_significant_cell(cells, start, stop):
             continue
         held_count = _pool_cohorts(cells, test, start, stop, main_counts[test], sites, site_cells, strata)
-        _find_direction(site_cells, held_count, stop - start, main_counts[test], direction)
+        is_shared = _find_direction(site_cells, held_count, stop - start, main_counts[test], direction)
         site_count = _project_sites(site_cells, held_count, stop - start, direction, figures, strata)
         if not site_count:
             continue
@@ -60,6 +60,9 @@ def write_replication(
         record.shown_effect = shown_effect
         if shown_effect > 0:
             record.minority_odds = _compare_models(figures, site_count, shown_effect, means, likelihoods)
+        for site in range(0 if is_shared else site_count):
+            if figures[_IS_DEPENDENT, site]:
+                record.minority_odds = MAX_ODDS
     return estimates
 
 
@@ -119,7 +122,8 @@ def _get_net_chi_square(site_cells: Floats, site: int, cell: int) -> float:
 @compile_subroutine
 def _find_direction(
     site_cells: Floats, site_count: int, cell_count: int, main_count: int, direction: Floats
-) -> None:
+) -> bool:
+    """Return False if `direction` has only nonlinear cells that at most half of the sites have."""
     leading, largest = 0, -1.0
     for site in range(site_count):
         total = 0.0
@@ -140,10 +144,12 @@ def _find_direction(
             square += direction[cell] * direction[cell]
         if square:
             break
+    is_shared = requires_majority or not square
     if not square:
         direction[0] = square = 1.0
     for cell in range(cell_count):
         direction[cell] /= math.sqrt(square)
+    return is_shared
 
 
 @compile_subroutine

@@ -40,7 +40,9 @@ def measure_replication(
         return Replication()
     sites = np.array([site for site, item in zip(stratum_sites, estimates, strict=True) if item])
     is_main = strata[0].groups[strata[0].groups <= NONLINEAR] == MAIN
-    effects, variances, bounds, is_dependent = project_cells(*pool_cohorts(strata, sites), is_main)
+    cells = pool_cohorts(strata, sites)
+    direction, is_shared = find_direction(*cells, is_main)
+    effects, variances, bounds, is_dependent = project_cells(*cells, direction)
     if not len(effects):
         return Replication()
     # A power mean with the exponent 1 / 8 is close to the geometric mean, and needs no logarithm.
@@ -53,6 +55,8 @@ def measure_replication(
     mean = np.average(effects, weights=weights * is_shown if is_shown.any() else weights)
     shown_effect = np.average(np.abs(effects), weights=weights * is_shown) if is_shown.any() else abs(mean)
     odds = compare_models(np.sign(mean) * effects, variances, bounds, is_dependent, shown_effect)
+    if not is_shared and is_dependent.any():
+        odds = parameters.MAX_ODDS
     return Replication(max(typical_effect, 0), shown_effect, odds)
 
 
@@ -70,15 +74,13 @@ def pool_cohorts(strata: Sequence[StratumEstimate], sites: np.ndarray) -> tuple[
     return effect_sums / totals.clip(1e-100), totals, bound_sums / totals.clip(1e-100)
 
 
-def project_cells(
+def find_direction(
     effects: Floats, precisions: Floats, bounds: Floats, is_main: np.ndarray
-) -> tuple[Floats, ...]:
-    """Return e_k, v_k, b_k, and whether any cells of the site show a dependence.
+) -> tuple[Floats, bool]:
+    """Return the significant cells of the site with the greatest chi-square, and whether sites share them.
 
-    e_k is the slope of the site's cells on the significant cells of the site with the greatest chi-square.
-    A site that lacks those cells, such as the contrast of a level that it does not use, has no estimate.
     An artefact can give one site polynomial features that the others do not need. So the nonlinear cells that
-    at most half of the sites have count only if no other cell is significant.
+    at most half of the sites have count only if no other cell is significant, and then cannot replicate.
     """
     terms = np.maximum(np.abs(effects) - bounds, 0) ** 2 * precisions
     leading = np.maximum(terms - parameters.MIN_CELL_CHI_SQUARE, 0).sum(axis=1).argmax()
@@ -86,7 +88,18 @@ def project_cells(
     is_shared = is_significant & (is_main | (2 * np.count_nonzero(precisions, axis=0) > len(precisions)))
     direction = effects[leading] * (is_shared if is_shared.any() else is_significant)
     direction[0] += not direction.any()
-    direction /= np.sqrt((direction**2).sum())
+    return direction / np.sqrt((direction**2).sum()), bool(is_shared.any() or not is_significant.any())
+
+
+def project_cells(
+    effects: Floats, precisions: Floats, bounds: Floats, direction: Floats
+) -> tuple[Floats, ...]:
+    """Return e_k, v_k, b_k, and whether any cells of the site show a dependence.
+
+    e_k is the slope of the site's cells on `direction`. A site that lacks those cells, such as the contrast
+    of a level that it does not use, has no estimate.
+    """
+    terms = np.maximum(np.abs(effects) - bounds, 0) ** 2 * precisions
     has_cells = (direction**2 * (precisions > 0)).sum(axis=1) > parameters.MIN_PROJECTED_SHARE
     effects, precisions, bounds, terms = (item[has_cells] for item in (effects, precisions, bounds, terms))
     variances, counts = 1 / (direction**2 * precisions).sum(axis=1), np.count_nonzero(precisions, axis=1)
