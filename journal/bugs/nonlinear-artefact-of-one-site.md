@@ -9,6 +9,6 @@ Without the offset the pair has no edge, and with an offset of 1 deviation it is
 
 **Fix.** A dependence in only those nonlinear cells that at most half of the sites have gets the greatest `minority_odds`, since the other sites cannot replicate it. The pair is `unresolved` with the offset at 1 or 3 of 8 sites and at 2 of 12.
 
-**Cost.** None of 16 true edges in small cases, most of them nonlinear, was lost (one seed).
+**Cost.** None of 16 true edges in small cases, most of them nonlinear, was lost (one seed). Seeds 241-280 of the studies with differing sites lose 5 of 2,968 clear edges, and keep their 8 false ones.
 
 **Test.** `test_temporary_offset_at_one_site_gives_no_edge` in `tests/discovery/test_site_replication.py`.
