@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 from obstore.store import S3Store
@@ -17,6 +18,7 @@ from fedcausal.simulation.local_cluster import reserve_port
 BUCKET = "evidence"
 _HOST = "127.0.0.1"
 _START_TIMEOUT = 120
+_PROBE_COUNT = 24
 
 
 def is_installed():
@@ -54,6 +56,7 @@ class ObjectServer:
         stack.callback(self._process.kill)
         self.bucket = S3Store(BUCKET, **self._list_keys(), client_options={"allow_http": True})
         self._wait_for_bucket(f"http://{_HOST}:{ports['filer.port']}/buckets/{BUCKET}/")
+        self._wait_for_volumes()
 
     def _list_keys(self):
         names = "endpoint", "access_key_id", "secret_access_key"
@@ -69,6 +72,15 @@ class ObjectServer:
                 self.bucket.put("probe", b"probe")
                 return self.bucket.delete("probe")
             time.sleep(0.1)
+
+    def _wait_for_volumes(self):
+        """A new server stalls concurrent uploads for 15 s, and then completes even those that timed out."""
+        names = [f"probe-{index}" for index in range(_PROBE_COUNT)]
+        with ThreadPoolExecutor(_PROBE_COUNT) as pool:
+            for _ in range(3):
+                list(pool.map(lambda name: self.bucket.put(name, b"probe"), names))
+        for name in names:
+            self.bucket.delete(name)
 
     def write_settings(self, path, **overrides):
         path.parent.mkdir(parents=True, exist_ok=True)

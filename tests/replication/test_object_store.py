@@ -52,14 +52,7 @@ async def test_objects_are_read_repaired_adopted_and_collected(tmp_path, object_
         object_server.bucket.put(f"{prefix}/{corrupt}", b"damaged")
         object_server.bucket.delete(f"{prefix}/{deleted}")
         assert await cluster.replicas["a"].read_segment(corrupt) == segments[corrupt]
-
-        def delete_object_until_fetched():
-            """The server can still complete an upload that timed out, which would undo a single deletion."""
-            if deleted in object_server.list_names(prefix):
-                object_server.bucket.delete(f"{prefix}/{deleted}")
-            return {corrupt, deleted} <= list_segment_files(cluster, "a")
-
-        await wait_until(delete_object_until_fetched)
+        await wait_until(lambda: {corrupt, deleted} <= list_segment_files(cluster, "a"))
         await offload_segments(cluster, segments)
         for digest in (corrupt, deleted):
             assert object_server.bucket.get(f"{prefix}/{digest}").bytes() == segments[digest]
