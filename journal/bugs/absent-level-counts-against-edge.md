@@ -9,3 +9,5 @@
 **Fix.** None yet. A site that lacks the levels with most of the tested contrast should have no estimate.
 
 **Test.** `test_effect_of_a_level_that_half_of_the_sites_lack_is_adjacent` in `tests/accuracy/test_open_site_differences.py` is an expected failure.
+
+**A period too.** Since [the fix for nonlinear artefacts](nonlinear-artefact-of-one-site.md), an effect within a period that half of the sites' dates do not reach is `unresolved`, for 3 of 3 seeds. That fix stays, since its bug gave a false edge. `test_effect_of_a_period_that_half_of_the_sites_lack_is_adjacent` is an expected failure.

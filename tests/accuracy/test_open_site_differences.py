@@ -46,3 +46,17 @@ def test_effect_of_a_level_that_half_of_the_sites_lack_is_adjacent(lacking_site_
     [edge] = search_case(case, ROW_COUNTS).graph.edges
 
     check_promise(edge.status == "adjacent", edge.status_reason)
+
+
+@pytest.mark.parametrize(
+    "short_site_count",
+    [0, pytest.param(4, marks=mark_open_bug("a site whose dates end earlier counts against the effect"))],
+)
+def test_effect_of_a_period_that_half_of_the_sites_lack_is_adjacent(short_site_count):
+    def generate_columns(rng, row_count, site_index):
+        days = rng.uniform(0, 1000 if site_index < short_site_count else 3000, row_count)
+        return {"day": days, "y": add_noise(rng, 1.0 * (abs(days - 1500) < 400))}
+
+    [edge] = search_case(Case(generate_columns, "day>y", dates=("day",)), (40_000,) * 8).graph.edges
+
+    check_promise(edge.status == "adjacent", edge.status_reason)
