@@ -56,9 +56,7 @@ def _deliver_restriction(
             is_unknown = consent.cohort_ids is None and consent.variable_names
             if not (is_unknown and is_retraction and config.retractions):
                 return "current"
-        can_serve = not (
-            config.has_conflict or directory.list_missing_cohorts(config.list_required_entries())
-        )
+        can_serve = _can_serve(directory)
         with directory.hold_lock("ledger"), ExitStack() as stack:
             try:
                 stack.enter_context(directory.hold_lock("serve", should_wait=False))
@@ -69,6 +67,16 @@ def _deliver_restriction(
                 lambda: build_empty_offer(directory.read_config(), directory.read_keys())
             )
         return "emptied"
+
+
+def _can_serve(directory: SiteDirectory) -> bool:
+    """A running service that starts an export deletes the cohorts which the earlier site.json required."""
+    config = directory.read_config()
+    while config.has_conflict or directory.list_missing_cohorts(config.list_required_entries()):
+        earlier_config, config = config, directory.read_config()
+        if config == earlier_config:
+            return False
+    return True
 
 
 def _is_permitted(directory: SiteDirectory, consent: Consent) -> bool:
