@@ -28,8 +28,11 @@ def connect_as_admin(session):
 
 
 def open_address(app, query):
+    """Each replica's origin has its own token, and an earlier test can have left the page at any of them."""
+    app.page.goto(url := f"{app.cluster.read_credential().urls[0]}/{query}")
     app.page.evaluate("sessionStorage.removeItem('fedcausal-token')")
-    app.page.goto(f"{app.cluster.read_credential().urls[0]}/{query}")
+    app.page.goto("about:blank")
+    app.page.goto(url)
     app.sign_in()
 
 
