@@ -5,21 +5,25 @@ Copy STUDY to every machine. On each machine with sites, numbered from 0:
     python -m benchmarks.full_size generate STUDY WORK MACHINE
 Then for each trial, with a new directory TRIAL on the file system of WORK:
     python -m benchmarks.full_size replica STUDY TRIAL REPLICA_ID [--faults]
+    python -m benchmarks.full_size snapshots STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size sites STUDY WORK MACHINE TRIAL [--faults] [--price run|epoch]
-    python -m benchmarks.full_size search STUDY OUTPUT [--tiers]
+    python -m benchmarks.full_size search STUDY TRIAL [--tiers]
     python -m benchmarks.full_size check STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size stop TRIAL
+With a copy of every machine's TRIAL/*.jsonl, each in its own directory:
+    python -m benchmarks.full_size table STUDY DIRECTORY... [--link-megabits 100]
 
-`sites` takes the snapshots and computes the summaries unless WORK has them, and returns once its sites are
-idle. To time a search from the exports, start `search` together with the first `sites`. With --faults, three
-sites die in different rounds while they owe an answer, and the leader stops during a derivation. `check`
-recomputes the published answers from the records.
+All programs have their default settings. A trial without `snapshots` uses those of the last one. `sites`
+returns once its sites are idle. For a first run after the installation, set NUMBA_CACHE_DIR to an empty
+directory. With --faults, three sites die in different rounds while they owe an answer, and the leader stops
+during a derivation. `check` recomputes the published answers from the records.
 """
 
 import argparse
+import time
 from pathlib import Path
 
-from benchmarks.full_size import analyst, layout, machine
+from benchmarks.full_size import analyst, layout, machine, table, timeline
 from fedcausal.coordinator.setup import ReplicaAddress
 
 MODULE_NAME = "benchmarks.full_size"
@@ -47,14 +51,31 @@ def start_injector(options, name):
     machine.start_process(options.trial, f"inject-{name}", MODULE_NAME, *arguments)
 
 
+def start_sampler(options):
+    options.trial.mkdir(parents=True, exist_ok=True)
+    if not (options.trial / "sampler.pid").exists():
+        machine.start_process(options.trial, "sampler", MODULE_NAME, "sample", options.trial)
+
+
+def run_sample(options):
+    timeline.sample_counters(options.trial)
+
+
 def run_replica(options):
+    start_sampler(options)
+    timeline.write_span(options.trial, timeline.Span("replica", options.name, time.time(), time.time()))
     machine.start_replica(options.study, options.trial, options.name)
     if options.faults:
         start_injector(options, options.name)
 
 
+def run_snapshots(options):
+    start_sampler(options)
+    machine.freeze_sites(options.study, options.work, options.trial, options.machine)
+
+
 def run_sites(options):
-    options.trial.mkdir(parents=True, exist_ok=True)
+    start_sampler(options)
     study_layout = layout.read_layout(options.study)
     victims = analyst.choose_victims(study_layout) if options.faults else ()
     for name in set(victims) & set(study_layout.machines[options.machine]):
@@ -67,7 +88,12 @@ def run_inject(options):
 
 
 def run_search(options):
-    analyst.measure_search(options.study, options.output, options.tiers)
+    start_sampler(options)
+    analyst.measure_search(options.study, options.trial, options.tiers)
+
+
+def run_table(options):
+    print(table.format_table(layout.read_layout(options.study), options.directories, options.link_megabits))
 
 
 def run_check(options):
@@ -110,9 +136,14 @@ def main():
         command.add_argument("--faults", action="store_true")
     for command in (replica, sites, add_command(run_inject, "study", "trial", "name")):
         command.add_argument("--leader-round", type=int, default=1, help="the leader fails after this round")
-    add_command(run_search, "study", "output").add_argument("--tiers", action="store_true")
+    add_command(run_search, "study", "trial").add_argument("--tiers", action="store_true")
     add_command(run_check, "study", "work", "machine", "trial")
+    add_command(run_snapshots, "study", "work", "machine", "trial")
     add_command(run_stop, "trial")
+    add_command(run_sample, "trial")
+    table_command = add_command(run_table, "study")
+    table_command.add_argument("directories", type=Path, nargs="+")
+    table_command.add_argument("--link-megabits", type=float, default=100.0)
     options = parser.parse_args()
     options.function(options)
 

@@ -1,11 +1,9 @@
 """Times and scores the analyst's commands, and injects the faults."""
 
-import json
 import signal
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
 
 from msgspec.structs import replace
 
@@ -13,6 +11,7 @@ from benchmarks.clinical.scorer import format_errors, format_table, score_graph_
 from benchmarks.clinical.truth import list_tiers, read_truth
 from benchmarks.full_size.layout import read_layout
 from benchmarks.full_size.machine import signal_process
+from benchmarks.full_size.timeline import Span, record_span, write_span
 from benchmarks.site_failures import (
     LEADER_FAULT_DELAY,
     MAX_VICTIM_SHARE,
@@ -21,14 +20,13 @@ from benchmarks.site_failures import (
     follow_search,
     is_leader_due,
     is_site_due,
-    time_search,
 )
 from fedcausal import Client
 from fedcausal.api import endpoints as api
 from fedcausal.protocol.dictionary import Tier
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.graph_document import encode_graph
-from fedcausal.protocol.settings import Knowledge
+from fedcausal.protocol.settings import Knowledge, SearchSettings
 from fedcausal.transport.connection import read_credential, write_credential
 
 
@@ -64,11 +62,30 @@ def inject_fault(study, trial_directory, name, leader_round):
             return
 
 
-@contextmanager
-def print_duration(label):
-    started_at = time.monotonic()
-    yield
-    print(f"{label}: {time.monotonic() - started_at:.1f} s", flush=True)
+def record_search(connection, trial_directory):
+    """Submit the search, and record its phases and each site's part of the rounds."""
+    api.SUBMIT_SEARCH.call(connection, SearchSettings(), search_id=SEARCH_ID)
+    phase, started_at, pending_names = "round_0", time.time(), set()
+    for status, round_index in follow_search(connection):
+        now, progress = time.time(), status.progress
+        is_asking = progress.phase in ("site_summaries", "site_answers")
+        is_planning = progress.phase == "planning" and round_index < 2
+        new_phase = (
+            f"round_{round_index}" if is_asking else f"plan_{round_index}" if is_planning else "search"
+        )
+        new_phase = phase if round_index == 0 and new_phase == "search" else new_phase
+        still_pending = set(progress.pending_sites) if is_asking and new_phase == phase else set()
+        for name in pending_names - still_pending:
+            write_span(trial_directory, Span(phase, name, started_at, now))
+        pending_names = set(progress.pending_sites) if is_asking else set()
+        if new_phase != phase:
+            write_span(trial_directory, Span(phase, "", started_at, now))
+            phase, started_at = new_phase, now
+    write_span(trial_directory, Span(phase, "", started_at, time.time()))
+    write_span(trial_directory, Span("published", "", status.submitted_at, status.finished_at))
+    phase_seconds = {name: round(value, 1) for name, value in progress.phase_seconds.items()}
+    print(f"{status.state}: {status.finished_at - status.submitted_at:.1f} s", phase_seconds)
+    print("excluded sites:", {site.name: site.detail for site in status.excluded_sites}, flush=True)
 
 
 def print_score(study, graph_path):
@@ -77,7 +94,8 @@ def print_score(study, graph_path):
     graph_path.with_suffix(".errors.txt").write_text(format_errors(score))
 
 
-def measure_search(study, output_directory, has_tiers):
+def measure_search(study, trial_directory, has_tiers):
+    output_directory = trial_directory / "results"
     credential, tiers = find_followers(study)[1], list_tiers(read_truth(study).nodes)
     output_directory.mkdir(parents=True, exist_ok=True)
     write_credential(credential_path := output_directory / "credential.json", credential)
@@ -88,21 +106,21 @@ def measure_search(study, output_directory, has_tiers):
             api.SET_DICTIONARY.call(connection, replace(dictionary, tiers=tuple(Tier(*i) for i in items)))
         while not all(site.state == "online" and site.cohorts for site in client.list_sites()):
             time.sleep(0.2)
-        print(json.dumps(time_search(connection, None)), flush=True)
-        with print_duration("report and bundle"):
+        record_search(connection, trial_directory)
+        with record_span(trial_directory, "report"):
             started_at = time.monotonic()
             client.download_results(
                 SEARCH_ID,
                 output_directory,
                 on_progress=lambda text: print(f"{time.monotonic() - started_at:6.1f}", text, flush=True),
             )
-        with print_duration("search with other settings"):
+        with record_span(trial_directory, "other_settings"):
             knowledge = Knowledge(tuple(map(tuple, tiers)))
             other = client.run_search(kind="stored_only", knowledge=knowledge)
         (output_directory / "knowledge.json").write_bytes(encode_graph(other.document))
         print("spent rho:", sorted({round(site.spent_rho, 4) for site in client.list_sites()}))
     for name in ("graph.json", "knowledge.json"):
         print_score(study, output_directory / name)
-    with print_duration("verify"):
+    with record_span(trial_directory, "verify"):
         command = [sys.executable, "-m", "fedcausal.cli.main", "verify", output_directory]
         print("exit code of verify:", subprocess.run(command, stdout=sys.stderr).returncode)
