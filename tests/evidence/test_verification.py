@@ -124,7 +124,9 @@ def test_site_of_the_roster_named_as_excluded(search, path):
 
 def test_flipped_bit_is_named(search, path):
     content = bytearray(search.write_bundle(path).read_bytes())
-    content[content.index(search.content.answers[-1].signature)] ^= 1
+    with zipfile.ZipFile(path) as archive:
+        entry = archive.getinfo("answers/000000.msgpack")
+    content[entry.header_offset + entry.compress_size // 2] ^= 1
     path.write_bytes(content)
     assert "answers/000000.msgpack" in get_problems(path)["files"]
 
@@ -290,7 +292,8 @@ def test_withheld_site_is_absent_and_named(search, path):
     assert report.outcome == "incomplete" and site in report.conclusion
     assert list(outcomes.values())[4:] == ["partial", "skipped", "partial", "passed", "skipped"]
     assert not report.checks[-3].summary.startswith("0 ")
-    content = path.read_bytes()
+    with zipfile.ZipFile(path) as archive:
+        content = b"".join(map(archive.read, archive.namelist()))
     for answer in search.content.answers:
         is_expected = answer.key.site != site and answer.key.query in SUMMARY_QUERIES.values()
         assert (answer.body in content) == is_expected

@@ -26,7 +26,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
-from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer
+from fedcausal.protocol.answers import SignedAnswer, _RawAnswer
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.epochs import Price, Purpose
@@ -529,19 +529,6 @@ class Submission(msgspec.Struct, frozen=True):
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 
-class _RawKey(msgspec.Struct):
-    site: str
-    cohort_id: str
-    query: msgspec.Raw
-
-
-class _RawAnswer(msgspec.Struct):
-    key: _RawKey
-    body: bytes
-    signature: bytes
-    format_version: int = ANSWER_FORMAT_VERSION
-
-
 class _RawChargedAnswer(msgspec.Struct):
     answer: _RawAnswer
     salt: _Bytes32
@@ -554,10 +541,6 @@ class _RawSubmission(msgspec.Struct):
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 
-_QUERY_DECODER: msgspec.msgpack.Decoder[Query] = msgspec.msgpack.Decoder(Query)
-# Every site repeats the same query of a round, which can take 50 ms to decode.
-_decode_large_query = lru_cache(2)(_QUERY_DECODER.decode)
-_MIN_CACHED_QUERY_BYTES = 4096
 _Message = TypeVar("_Message")
 
 
@@ -576,17 +559,10 @@ def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
 
 def _decode_submission(content: bytes) -> Submission:
     """A decoded query can take 40 times its size. The answers of a `Submission` belong to one batch."""
-
-    def decode_answer(raw: _RawAnswer) -> SignedAnswer:
-        is_large = len(raw.key.query) >= _MIN_CACHED_QUERY_BYTES
-        query = (_decode_large_query if is_large else _QUERY_DECODER.decode)(bytes(raw.key.query))
-        key = AnswerKey(raw.key.site, raw.key.cohort_id, query)
-        return SignedAnswer(key, raw.body, raw.signature, raw.format_version)
-
     submission = msgspec.msgpack.decode(content, type=_RawSubmission)
     if (byte_count := sum(len(item.answer.key.query) for item in submission.answers)) > MAX_BATCH_BYTES:
         raise InputError(f"the submission's queries have {byte_count} bytes; the limit is {MAX_BATCH_BYTES}")
-    answers = tuple(ChargedAnswer(decode_answer(item.answer), item.salt) for item in submission.answers)
+    answers = tuple(ChargedAnswer(item.answer.decode_query(), item.salt) for item in submission.answers)
     return Submission(answers, submission.refusals)
 
 

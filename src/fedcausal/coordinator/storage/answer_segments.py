@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.answers import SignedAnswer, decode_answers
 from fedcausal.protocol.encoding import check_format_version
 
 ANSWER_SEGMENT_FORMAT_VERSION = 1
@@ -41,8 +41,7 @@ def decode_query_ids(content: bytes | memoryview) -> list[str]:
 
 def decode_answer_segment(content: bytes | memoryview) -> dict[str, SignedAnswer]:
     segment = _decode_segment(content)
-    answers = msgspec.msgpack.decode(segment.answers, type=list[SignedAnswer])
-    return dict(zip(segment.query_ids, answers, strict=True))
+    return dict(zip(segment.query_ids, decode_answers(segment.answers), strict=True))
 
 
 def decode_answer_bodies(content: bytes | memoryview) -> dict[str, AnswerBody]:

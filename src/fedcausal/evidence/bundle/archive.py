@@ -3,9 +3,10 @@
 import zipfile
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import IO, NamedTuple, TypeVar
 
 import msgspec
 
@@ -14,13 +15,15 @@ from fedcausal.evidence.bundle.format_1 import SEARCH_INPUTS_NAME, encode_search
 from fedcausal.evidence.concealment import Concealment, list_plan_withholders
 from fedcausal.graph.phrases import join_some_names
 from fedcausal.independence.segments import filter_segment
-from fedcausal.protocol.answers import SignedAnswer
+from fedcausal.protocol.answers import SignedAnswer, decode_answers
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.endorsement import BundleKey, Endorsement
 from fedcausal.protocol.epochs import PLAN_ROUNDS
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
+from fedcausal.runtime.bounded_map import map_bounded
+from fedcausal.runtime.cores import count_usable_cores
 
 # Version 3 is signed by the cluster, version 4 has the query plan and the fits, and 5 the explanations.
 # A graph of an earlier test code version keeps the format of its release.
@@ -42,6 +45,9 @@ TEST_PREFIX = "tests/"
 # Answers share members of about this size.
 _ANSWER_MEMBER_SIZE = 16 << 20
 _MAX_MEMBER_SIZE = 4 << 30
+_COMPRESSION_LEVEL = 1
+# Each holds one member twice.
+_MAX_THREAD_COUNT = 8
 
 T = TypeVar("T")
 
@@ -149,9 +155,12 @@ def finish_bundle(
 
 def _write_first_members(archive: zipfile.ZipFile, content: BundleContent) -> Manifest:
     digests, signing = {}, content.signing
-    for name, member in _generate_members(content):
-        _write_member(archive, name, member)
-        digests[name] = compute_digest(member)
+    thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
+    with ThreadPoolExecutor(thread_count, "bundle") as pool:
+        members = _generate_members(content)
+        for member in map_bounded(pool, lambda item: _compress_member(*item), members, thread_count + 1):
+            _append_member(archive, member)
+            digests[member.entry.filename] = member.digest
     return Manifest(
         format_version=content.format_version,
         roster_version=content.roster.version,
@@ -225,14 +234,39 @@ def _group_answers(answers: Iterable[SignedAnswer]) -> Iterator[list[SignedAnswe
         yield group
 
 
-def _write_member(archive: zipfile.ZipFile, name: str, member: bytes | memoryview) -> None:
-    # ZipInfo's default timestamp is constant. Deflate halves tests, but saves only a fifth of answers.
+def _create_entry(name: str) -> zipfile.ZipInfo:
+    # ZipInfo's default timestamp is constant. The explanations are compressed already.
     entry = zipfile.ZipInfo(name)
     entry.external_attr = 0o644 << 16
-    method = (
-        zipfile.ZIP_STORED if name.startswith((ANSWER_PREFIX, EXPLANATIONS_NAME)) else zipfile.ZIP_DEFLATED
-    )
-    archive.writestr(entry, member, method, compresslevel=1)
+    entry.compress_type = zipfile.ZIP_STORED if name == EXPLANATIONS_NAME else zipfile.ZIP_DEFLATED
+    return entry
+
+
+def _write_member(archive: zipfile.ZipFile, name: str, member: bytes) -> None:
+    archive.writestr(_create_entry(name), member, compresslevel=_COMPRESSION_LEVEL)
+
+
+class _CompressedMember(NamedTuple):
+    entry: zipfile.ZipInfo
+    content: bytes
+    # Of the uncompressed content.
+    digest: str
+
+
+def _compress_member(name: str, member: bytes | memoryview) -> _CompressedMember:
+    entry, content = _create_entry(name), zlib.compress(member, _COMPRESSION_LEVEL, -zlib.MAX_WBITS)
+    entry.file_size, entry.compress_size, entry.CRC = len(member), len(content), zlib.crc32(member)
+    return _CompressedMember(entry, content, compute_digest(member))
+
+
+def _append_member(archive: zipfile.ZipFile, member: _CompressedMember) -> None:
+    """`ZipFile.writestr` accepts no compressed content, so it would compress the members one at a time."""
+    assert archive.fp is not None
+    member.entry.header_offset = archive.start_dir
+    archive.fp.write(member.entry.FileHeader())
+    archive.fp.write(member.content)
+    archive.filelist.append(member.entry)
+    archive.start_dir = archive.fp.tell()
 
 
 class BundleReader:
@@ -291,7 +325,7 @@ class BundleReader:
 
     def read_answers(self, name: str) -> list[SignedAnswer]:
         try:
-            return msgspec.msgpack.decode(self.read_member(name), type=list[SignedAnswer])
+            return decode_answers(self.read_member(name))
         except msgspec.DecodeError as error:
             raise InputError(f"{name} in {self._path} is malformed: {error}") from error
 

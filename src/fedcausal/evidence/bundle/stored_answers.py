@@ -29,13 +29,21 @@ class StoredAnswers:
         self, bodies: Mapping[AnswerKey, bytes], contents: Mapping[str, bytes] | None = None
     ) -> None:
         self._bodies, self._contents = bodies, contents or {}
+        # Two objects of a round's query take milliseconds to compare.
+        self._queries = {key.query: key.query for key in bodies}
+        self._decoded_contents: dict[str, RoundContent] = {}
 
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
         if plan_round.content_digest not in self._contents:
             raise NotFoundError(f"the bundle lacks plan round {plan_round.content_digest}")
-        return decode_round_content(self._contents[plan_round.content_digest])
+        if (digest := plan_round.content_digest) not in self._decoded_contents:
+            self._decoded_contents[digest] = decode_round_content(self._contents[digest])
+        return self._decoded_contents[digest]
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
+        queries = {id(key.query): key.query for key in keys}
+        stored_queries = {identity: self._queries.get(query, query) for identity, query in queries.items()}
+        keys = [replace(key, query=stored_queries[id(key.query)]) for key in keys]
         for key in keys:
             if key not in self._bodies:
                 raise NotFoundError(f"the bundle lacks {describe_answer_key(key)}")

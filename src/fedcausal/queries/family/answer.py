@@ -158,12 +158,13 @@ def check_family_answer(query: FamilyQuery, arrays: Arrays) -> None:
         "deviations": (np.float32, None),
     }
     check_layout(arrays, layout)
-    released = [flags for flags in _split_term_flags(query, arrays) if flags.any()]
-    if arrays["term_flags"].max() > 1 or not all(flags[0] for flags in released):
+    flags, starts = arrays["term_flags"], _list_term_starts(query)
+    sizes = np.add.reduceat(flags, starts, dtype=np.int64)
+    if flags.max() > 1 or not flags[starts[sizes > 0]].all():
         raise InputError(
             "array 'term_flags' of the answer has a value above 1, or a family without its intercept"
         )
-    sizes = np.array([flags.sum() for flags in released], np.int64)
+    sizes = sizes[sizes > 0]
     entry_count = int((sizes * (sizes + 1) // 2).sum())
     layout["pair_flags"] = (np.uint8, (-(-entry_count // 8),))
     layout["sums"] = (np.float32, (int((2 + sizes).sum()) + entry_count,))
@@ -175,4 +176,9 @@ def check_family_answer(query: FamilyQuery, arrays: Arrays) -> None:
 
 
 def _split_term_flags(query: FamilyQuery, arrays: Arrays) -> list[Flags]:
-    return np.split(arrays["term_flags"] > 0, np.cumsum([family.size for family in query.families])[:-1])
+    return np.split(arrays["term_flags"] > 0, _list_term_starts(query)[1:])
+
+
+def _list_term_starts(query: FamilyQuery) -> NDArray[np.intp]:
+    """Return the index of each family's intercept in "term_flags"."""
+    return np.cumsum([0, *(1 + len(family.terms) for family in query.packed_families)])[:-1]
