@@ -137,18 +137,23 @@ def test_compressed_response_is_decoded_and_a_corrupt_one_fails_over(servers, us
     assert send_request(user) == b"result"
 
 
-def test_response_that_is_arriving_is_kept_although_its_replica_ignores_probes(servers, user, monkeypatch):
-    monkeypatch.setattr(transfer, "_MAX_RECEIVE_GAP", 3600)
-
+@pytest.mark.parametrize(("gap", "abandoned_count"), [(0.3, 0), (2.9, 1)])
+def test_response_that_is_arriving_is_kept_although_its_replica_ignores_probes(
+    servers, user, monkeypatch, gap, abandoned_count
+):
     def generate_chunks():
         servers[0].is_running.clear()
         yield b"first"
-        # Twice the time after which a request leaves a silent replica.
-        time.sleep(2)
+        # Longer than the time after which a request leaves a silent replica.
+        time.sleep(2.5)
         yield b"last"
 
+    monkeypatch.setattr(transfer.Attempt, "silent_seconds", gap)
     servers[0].respond = lambda: (200, {"Content-Length": 9}, generate_chunks())
-    assert send_request(user) == b"firstlast"
+    download = transfer.Transfer(output := io.BytesIO())
+    download.abandoned_count = abandoned_count
+    user.send_request("GET", "/path", transfer=download)
+    assert output.getvalue() == b"firstlast"
 
 
 def test_abandoned_attempt_is_closed(servers, user):
@@ -195,7 +200,6 @@ def test_download_outlasts_the_retry_timeout_only_while_it_waits_for_a_slot(serv
         download_file(user)
 
 
-@pytest.mark.xfail(strict=True, reason="no probe is sent for 3 s after a response's last byte")
 def test_replica_that_pauses_during_its_response_is_left_after_a_second(servers, user, monkeypatch):
     start_time = time.monotonic()
     clock = type("Clock", (), {"monotonic": lambda: start_time})

@@ -19,7 +19,7 @@ from fedcausal.transport.witness import Witness
 # Every user may read it. Without a log position it needs no quorum, and never waits behind analysts' reads.
 _PROBE_PATH = "/v1/cluster"
 _PROBE_TIMEOUT = 5.0
-# Seconds without a response before the first probe. The interval then doubles.
+# Seconds without a byte of the response before the first probe. The interval then doubles.
 _FIRST_PROBE_DELAY = 0.4
 _MAX_PROBE_INTERVAL = 1.6
 # A replica is left if its probe has no response after this many seconds, and after this many more since
@@ -72,8 +72,12 @@ class BalancedConnection(Connection):
         attempt = run_in_background(partial(super()._send_attempt, route, request))
         interval = _FIRST_PROBE_DELAY
         while not futures.wait([attempt], interval).done:
-            interval = min(2 * interval, _MAX_PROBE_INTERVAL)
-            if request.attempt.is_receiving:
+            if (silent_seconds := request.attempt.silent_seconds) < _FIRST_PROBE_DELAY:
+                interval = _FIRST_PROBE_DELAY - silent_seconds
+                continue
+            interval = min(2 * max(interval, _FIRST_PROBE_DELAY), _MAX_PROBE_INTERVAL)
+            # A full link has longer gaps, and so can cost a request one repetition.
+            if request.transfer.abandoned_count and request.attempt.is_receiving:
                 continue
             probed_at, factor = time.monotonic(), 4 ** min(request.transfer.abandoned_count, 4)
             grace_period = min(factor * _PROBE_GRACE_PERIOD, _MAX_PROBE_GRACE_PERIOD)

@@ -31,8 +31,13 @@ class Attempt:
         self._socket: socket.socket | None = None
 
     @property
+    def silent_seconds(self) -> float:
+        """Since the last byte of the response. Infinite before the first."""
+        return time.monotonic() - self.received_at
+
+    @property
     def is_receiving(self) -> bool:
-        return time.monotonic() < self.received_at + _MAX_RECEIVE_GAP
+        return self.silent_seconds < _MAX_RECEIVE_GAP
 
     def require_active(self) -> None:
         if self.is_aborted:
