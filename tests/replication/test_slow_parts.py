@@ -137,6 +137,20 @@ async def test_idle_link_of_low_throughput_is_named(tmp_path):
         await wait_until(lambda: slow_id in cluster.replicas[leader_id].get_status().slow_members, timeout=5)
 
 
+@pytest.mark.parametrize(
+    ("samples", "expected_ids"),
+    [
+        ({"a": [0.4, 0.45, 0.4], "b": [0.3, 0.02, 0.35]}, ["a"]),
+        ({"a": [0.4, 0.45, 0.4], "b": [0.3, 0.25, 0.35]}, []),
+        ({"a": [0.4, 0.02, 0.4], "b": [0.02, 0.02, 0.02]}, []),
+        ({"a": [0.4, 0.4], "b": [0.02, 0.02]}, []),
+        ({"a": [0.4, 0.4, 0.4], "b": []}, []),
+    ],
+)
+def test_capped_link_is_named_although_load_lengthens_other_samples(samples, expected_ids):
+    assert peers.list_capped_links(samples) == expected_ids
+
+
 @run_async
 async def test_links_that_are_all_slow_keep_the_leader(tmp_path):
     async with run_linked_cluster(tmp_path) as (cluster, links):

@@ -64,8 +64,11 @@ class _Inspection:
                 # The first download opens TCP's window, and uses up the burst that a rate limit allows.
                 _time_probe(connection)
                 seconds = _time_probe(connection)
-                # One slow download can be a pause of the replica's process.
-                self.probe_seconds = _time_probe(connection) if seconds > SLOW_PROBE_SECONDS else seconds
+                if seconds <= SLOW_PROBE_SECONDS:
+                    self.probe_seconds = seconds
+                # A pause of either process would make this replica look slow, or hide another that is.
+                if seconds > SLOW_PROBE_SECONDS / _SLOW_PROBE_RATIO:
+                    self.probe_seconds = min(seconds, _time_probe(connection))
             except (NotFoundError, AuthorizationError):
                 self.probe_seconds = None
             except UnavailableError:

@@ -7,7 +7,7 @@ Only liveness and status reports depend on this module.
 import asyncio
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 from fedcausal.replication.frames import MAX_PROBE_BYTES, PROBE_SECONDS, LinkProbe, Presence, SlowLink
 from fedcausal.replication.transport import Transport
@@ -180,36 +180,23 @@ class PeerMonitor:
                 await self._recheck_links()
 
     async def run_link_samples(self) -> None:
-        """Name a link whose last `_SLOW_SAMPLE_COUNT` samples were slow, while another link's were not."""
-        slow_counts: dict[str, int] = {}
-        duration = 0.0
+        """Load only lengthens a sample, so each link counts with the fastest of its recent ones."""
+        samples: dict[str, deque[float]] = {}
         while True:
-            if all(count >= _SLOW_SAMPLE_COUNT for count in slow_counts.values()):
-                delay = min(duration / _MAX_SAMPLE_SHARE, RECHECK_SECONDS)
-                await asyncio.sleep(max(_SAMPLE_INTERVAL_SECONDS, delay))
             start_time = time.monotonic()
-            slow_ids = await self._sample_links()
-            duration = time.monotonic() - start_time
-            slow_counts = {peer_id: slow_counts.get(peer_id, 0) + 1 for peer_id in slow_ids}
-            self._capped_ids = {key for key, count in slow_counts.items() if count >= _SLOW_SAMPLE_COUNT}
-
-    async def _sample_links(self) -> list[str]:
-        """Return the peers whose sample is slow."""
-        peer_ids = list(filter(self._can_probe, self._transport.list_connected_peers()))
-        if len(peer_ids) < 2:
-            return []
-        results = await asyncio.gather(*map(self._time_sample, peer_ids))
-        samples = {
-            key: seconds for key, seconds in zip(peer_ids, results, strict=True) if seconds is not None
-        }
-        limit = max(_SLOW_SAMPLE_SECONDS, _SAMPLE_RATIO * min(samples.values(), default=0.0))
-        return [
-            peer_id
-            for peer_id, seconds in samples.items()
-            if self._round_trips[peer_id]
-            and seconds > max(limit, _SAMPLE_ROUND_TRIP_COUNT * self._estimate_round_trip(peer_id))
-            and not self._is_busy(peer_id)
-        ]
+            peer_ids = list(filter(self._can_probe, self._transport.list_connected_peers()))
+            peer_ids = peer_ids if len(peer_ids) > 1 else []
+            samples = {key: samples.get(key, deque(maxlen=_SLOW_SAMPLE_COUNT)) for key in peer_ids}
+            results, is_suspected = await asyncio.gather(*map(self._time_sample, peer_ids)), False
+            for peer_id, seconds in zip(peer_ids, results, strict=True):
+                if seconds is not None and self._round_trips[peer_id] and not self._is_busy(peer_id):
+                    is_slow = seconds > _SAMPLE_ROUND_TRIP_COUNT * self._estimate_round_trip(peer_id)
+                    samples[peer_id].append(seconds if is_slow else min(seconds, _SLOW_SAMPLE_SECONDS))
+                    is_suspected |= samples[peer_id][-1] > _SLOW_SAMPLE_SECONDS >= _get_best(samples[peer_id])
+            self._capped_ids = set(list_capped_links(samples))
+            if not is_suspected:
+                delay = min((time.monotonic() - start_time) / _MAX_SAMPLE_SHARE, RECHECK_SECONDS)
+                await asyncio.sleep(max(_SAMPLE_INTERVAL_SECONDS, delay))
 
     async def _time_sample(self, peer_id: str) -> float | None:
         """Return None if the sample stalls. The wait for its first record shows load, and does not count."""
@@ -271,6 +258,17 @@ class PeerMonitor:
         while counts[peer_id] - start_count < byte_count and time.monotonic() < deadline:
             await asyncio.sleep(0.02)
         return counts[peer_id] - start_count
+
+
+def list_capped_links(samples: Mapping[str, Collection[float]]) -> list[str]:
+    """Return the peers whose recent samples were all slow, while one of another peer's was not."""
+    fastest = min((seconds for items in samples.values() for seconds in items), default=0.0)
+    limit = max(_SLOW_SAMPLE_SECONDS, _SAMPLE_RATIO * fastest)
+    return [peer_id for peer_id, items in samples.items() if _get_best(items) > limit]
+
+
+def _get_best(samples: Collection[float]) -> float:
+    return min(samples) if len(samples) == _SLOW_SAMPLE_COUNT else 0.0
 
 
 def _compute_probe_size(slow_rate: float) -> int:
