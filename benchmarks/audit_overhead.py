@@ -23,6 +23,7 @@ import httpx
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator import server
 from fedcausal.coordinator.audit.report import fetch_trail
+from fedcausal.coordinator.event_loop import ReplicaEventLoop
 from fedcausal.coordinator.http import routing
 from fedcausal.coordinator.setup import ReplicaAddress, init_cluster
 from fedcausal.simulation.local_cluster import LocalCluster, reserve_port
@@ -45,7 +46,7 @@ def serve_replica(directory: Path) -> None:
         async with server.run_node(directory, thread_count=1):
             await asyncio.Event().wait()
 
-    asyncio.run(run_replica())
+    ReplicaEventLoop().run_until_complete(run_replica())
 
 
 async def count_reads(url: httpx.URL, context: ssl.SSLContext, authorization: str, seconds: float) -> int:

@@ -95,6 +95,7 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
         response = recorder.record_exchange(site, request, lambda request: send_request(self, request))
         # The recorder has consumed the stream, so the site gets a new one.
         stream = httpx.ByteStream(response.content)
+        response.headers.pop("Content-Encoding", None)
         return httpx.Response(response.status_code, headers=response.headers, stream=stream)
 
     # Below the product's retry loop, so that every attempt is recorded.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator import setup
+from fedcausal.coordinator.event_loop import ReplicaEventLoop
 from fedcausal.coordinator.server import run_node
 from fedcausal.simulation.local_cluster import reserve_port
 from fedcausal.transport.connection import Connection, read_credential
@@ -39,7 +40,7 @@ class Cluster:
         self._stack = contextlib.ExitStack()
         self._running = {}
         self._numbers = itertools.count()
-        self._loop = asyncio.new_event_loop()
+        self._loop = ReplicaEventLoop()
         self.addresses = [self.reserve_address() for _ in range(replica_count)]
         self.layout = setup.init_cluster(directory, dictionary, self.addresses, site_names=[])
         if site_timeout:

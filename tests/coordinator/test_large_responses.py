@@ -91,3 +91,15 @@ def test_replica_streams_a_large_graph_compressed(cluster, create_site, monkeypa
     assert response.headers["Content-Encoding"] == "gzip"
     assert api.GET_GRAPH.decode_response(response).graph == graph
     assert api.GET_GRAPH.call(cluster.analyst, search_id=api.LATEST).graph == graph
+
+
+@pytest.mark.parametrize(("accepted", "is_compressed"), [("gzip", True), ("identity", False)])
+def test_round_query_is_compressed_for_a_site_that_accepts_gzip(accepted, is_compressed):
+    request, body = (
+        Request({"type": "http", "headers": [(b"accept-encoding", accepted.encode())]}),
+        bytes(10**5),
+    )
+    response = asyncio.run(large_responses.compress_site_response(request, Response(body)))
+    assert int(response.headers["Content-Length"]) == len(response.body)
+    assert ("Content-Encoding" in response.headers) == is_compressed
+    assert (gzip.decompress(response.body) if is_compressed else response.body) == body

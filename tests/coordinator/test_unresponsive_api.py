@@ -1,5 +1,6 @@
 """A replica whose log runs, but whose API serves nobody."""
 
+import collections
 import contextlib
 import socket
 
@@ -8,7 +9,8 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages
-from fedcausal.coordinator import listener, server
+from fedcausal.coordinator import api_monitor, listener, server
+from fedcausal.coordinator.api_load import BUSY_RESPONSE_COUNT, ApiLoad
 from fedcausal.coordinator.api_monitor import ProbeHistory
 from fedcausal.coordinator.http import routing
 from fedcausal.protocol.errors import UnavailableError
@@ -61,6 +63,40 @@ def test_leader_that_returns_503_to_every_request_is_replaced(cluster, monkeypat
         site.send_offer()
     cluster.invite("other")
     wait_until(lambda: not leader.is_leading)
+
+
+def test_leader_that_serves_many_clients_is_kept_although_probes_time_out(cluster, monkeypatch):
+    leader, send_probe = cluster.nodes[leader_id := cluster.find_leader_id()], api_monitor._send_probe
+    followers = [node for node in cluster.nodes.values() if node is not leader]
+    probe_counts = collections.Counter()
+
+    async def fail_at_leader(url, context):
+        probe_counts[url.port] += 1
+        if url.port == leader.settings.address.api_port:
+            raise TimeoutError
+        await send_probe(url, context)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(leader.api_load, "is_busy", lambda now: True)
+        wait_until(lambda: all(node.store.log.is_api_busy(leader_id) for node in followers))
+        monkeypatch.setattr(api_monitor, "_send_probe", fail_at_leader)
+        # The probes of two followers for at least 5 s.
+        wait_until(lambda: probe_counts[leader.settings.address.api_port] > 20)
+        assert leader.is_leading
+    wait_until(lambda: not leader.is_leading)
+
+
+@pytest.mark.parametrize(
+    ("connected_at", "status_code", "responded_at", "is_busy"),
+    [(9, 200, 9, True), (1, 200, 9, False), (9, 503, 9, False), (9, 401, 9, False), (9, 200, 1, False)],
+)
+def test_replica_is_busy_only_while_it_accepts_and_serves(connected_at, status_code, responded_at, is_busy):
+    load = ApiLoad()
+    load.record_connection(connected_at)
+    for _ in range(BUSY_RESPONSE_COUNT):
+        assert not load.is_busy(10)
+        load.record_response(status_code, responded_at)
+    assert load.is_busy(10) == is_busy
 
 
 def test_status_is_degraded_if_only_the_operator_cannot_reach_a_replica(cluster, monkeypatch):
@@ -158,3 +194,24 @@ def test_successor_of_an_unresponsive_leader_has_a_longer_timeout():
     assert run_probes(history, {"a": None, "b": 0.1}, 0, 4) == {"a"}
     assert run_probes(history, {"a": 0.1, "b": None}, 4, 20, leader_id="b") == set()
     assert run_probes(history, {"a": 0.1, "b": None}, 20, 25, leader_id="b") == {"b"}
+
+
+def test_site_that_polls_keeps_a_second_connection_open(tmp_path, monkeypatch):
+    def poll_work():
+        link.poll_work(site_messages.WorkPoll((), 0, is_heartbeat=True))
+        return {item.client: item.cycle for item in protocols if not item.is_closed()}
+
+    def record_protocol(protocol, transport):
+        protocols.append(protocol)
+        handle_connection(protocol, transport)
+
+    protocols, handle_connection = [], server._HttpProtocol.connection_made
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        write_credential(tmp_path / "site.json", credential := cluster.invite("site"))
+        with contextlib.closing((site := ScriptedSite(credential, create_table(0))).connection):
+            site.send_offer()
+        monkeypatch.setattr(server._HttpProtocol, "connection_made", record_protocol)
+        with contextlib.closing(CoordinatorLink(tmp_path / "site.json", 20)) as link:
+            *_, earlier_requests, _, requests = [poll_work() for _ in range(10)]
+    assert len(protocols) == len(requests) == 2
+    assert all(requests[address] is not earlier_requests[address] for address in requests)

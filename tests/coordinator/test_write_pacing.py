@@ -38,3 +38,19 @@ def test_write_is_not_paced_without_readers_or_after_a_takeover(monkeypatch):
     pacer.record_read()
     asyncio.run(pacer.admit_write())
     assert load.sample_count == 0
+
+
+def test_writes_do_not_queue_behind_each_other_without_bound(monkeypatch):
+    async def admit_writes():
+        pacer.record_read()
+        await asyncio.gather(*(pacer.admit_write() for _ in range(500)))
+
+    async def measure_full_load():
+        sample_times.append(write_pacing.time.monotonic())
+        await asyncio.sleep(0.02)
+        return 1.0
+
+    pacer, sample_times = write_pacing.WritePacer(), []
+    monkeypatch.setattr(write_pacing, "_measure_cpu_share", measure_full_load)
+    asyncio.run(admit_writes())
+    assert len(sample_times) < 250

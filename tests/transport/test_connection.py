@@ -88,12 +88,23 @@ def test_refusal_is_raised_with_its_detail_and_not_repeated(start_server, status
     assert len(paths) == 1
 
 
-def test_response_size_is_limited_and_nothing_is_decompressed(start_server):
+def test_response_size_is_limited_also_after_decompression(start_server):
     with pytest.raises(UnavailableError, match="larger than 10000 bytes"):
         fetch_content([start_server(200, bytes(10**6))[0]], max_response_size=10_000)
-    compressed = gzip.compress(bytes(10**6))
-    url, _ = start_server(200, compressed, [("Content-Encoding", "gzip")])
-    assert fetch_content([url], max_response_size=10_000) == compressed
+
+    def fetch_compressed(body):
+        url, _ = start_server(200, body, [("Content-Encoding", "gzip")])
+        return fetch_content([url], max_response_size=10_000)
+
+    body = gzip.compress(bytes(10_000))
+    assert fetch_compressed(body) == bytes(10_000)
+    for invalid_body, cause in (
+        (gzip.compress(bytes(10**6)), "larger than 10000 bytes"),
+        (body[:-4], "truncated"),
+        (b"corrupt", "DecodingError"),
+    ):
+        with pytest.raises(UnavailableError, match=cause):
+            fetch_compressed(invalid_body)
 
 
 @pytest.mark.parametrize(

@@ -42,6 +42,8 @@ def serve_command(
     # The replica does no linear algebra, and BLAS threads would slow its start. Workers set their own count.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
+    from fedcausal.coordinator.event_loop import ReplicaEventLoop
+    from fedcausal.coordinator.listener import raise_descriptor_limit
     from fedcausal.coordinator.server import serve_replica
     from fedcausal.coordinator.web_listener import WebListener
     from fedcausal.protocol.errors import InputError
@@ -58,7 +60,9 @@ def serve_command(
     gc.freeze()
     configure_json_logging()
     enable_stack_dumps()
-    asyncio.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host, web_listener))
+    raise_descriptor_limit()
+    with asyncio.Runner(loop_factory=ReplicaEventLoop) as runner:
+        runner.run(serve_replica(replica_directory, threads or count_usable_cores(), bind_host, web_listener))
 
 
 @cluster_app.command("init")

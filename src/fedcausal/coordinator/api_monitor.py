@@ -1,7 +1,8 @@
 """Finds the peers that take part in replication but serve no client, so that such a leader is replaced.
 
 A peer is named only while another peer responds. So neither a firewall that closes every API port to
-the replicas, nor a fault of this replica, names any.
+the replicas, nor a fault of this replica, names any. Nor is a peer named while it serves many clients:
+its successor would get the same load, and a new connection from every site.
 """
 
 import asyncio
@@ -94,6 +95,9 @@ async def monitor_peer_apis(node: Node) -> None:
             for peer_id in peer_ids:
                 if peer_id not in probes or probes[peer_id].done():
                     probes[peer_id] = asyncio.create_task(probe_peer(peer_id, urls[peer_id]))
+            for peer_id in filter(log.is_api_busy, peer_ids):
+                history.forget_peer(peer_id)
+            log.report_api_load(node.api_load.is_busy(time.monotonic()))
             log.report_unresponsive_peers(history.list_unresponsive_peers(status.leader_id, time.monotonic()))
     finally:
         for probe in probes.values():

@@ -10,6 +10,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol
 
+from fedcausal.coordinator.event_loop import get_replica_loop
+
 logger = logging.getLogger(__name__)
 
 _HANDSHAKE_TIMEOUT = 30.0
@@ -25,6 +27,14 @@ class ClosableProtocol(Protocol):
 
     def close_if_idle(self) -> bool:
         """Return whether the connection was closed."""
+
+
+def raise_descriptor_limit() -> None:
+    """Each site keeps two connections, and many systems start a process with a soft limit of 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = 2 * _MAX_CONNECTION_COUNT if hard_limit < 0 else min(2 * _MAX_CONNECTION_COUNT, hard_limit)
+    if 0 <= soft_limit < limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
 
 
 def compute_connection_limit() -> int:
@@ -55,12 +65,14 @@ async def accept_connections(
 
     The process's `listener_count` listeners share the limit equally.
     """
-    loop = asyncio.get_running_loop()
+    loop = get_replica_loop()
     handshakes: dict[asyncio.Task[None], None] = {}
     protocols: list[ClosableProtocol] = []
+    pruned_count = 0
 
     async def start_connection(connection: socket.socket) -> None:
         protocol = create_protocol()
+        loop.add_client_socket(connection)
         with suppress(OSError):
             await loop.connect_accepted_socket(
                 lambda: protocol,  # type: ignore[type-var]
@@ -94,8 +106,11 @@ async def accept_connections(
                 release_connection()
                 await asyncio.sleep(_ACCEPT_RETRY_DELAY)
                 continue
-            protocols[:] = [protocol for protocol in protocols if not protocol.is_closed()]
             connection_limit = compute_connection_limit() // listener_count
+            # A scan of 1,000 connections takes as long as a handshake.
+            if len(protocols) >= min(pruned_count * 9 // 8, connection_limit - len(handshakes)):
+                protocols[:] = [protocol for protocol in protocols if not protocol.is_closed()]
+                pruned_count = len(protocols)
             if len(handshakes) + len(protocols) >= connection_limit and not release_connection():
                 connection.close()
             else:

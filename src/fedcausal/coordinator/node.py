@@ -11,6 +11,7 @@ from pathlib import Path
 import httpx
 
 from fedcausal.api.bundle_signing import create_bundle_key
+from fedcausal.coordinator.api_load import ApiLoad
 from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.explanation_parts import ExplanationPeers
@@ -71,6 +72,7 @@ class Node:
         # For the chunks of large request bodies. Each has up to 256 kB, which take about 1 ms.
         self.chunk_slots = asyncio.Semaphore(4)
         self.write_pacer = WritePacer()
+        self.api_load = ApiLoad()
         # By an endpoint's role. Clients probe a replica while their reads wait, so each has its own queue.
         self.read_admissions = {"viewer": ReadAdmission(), "monitor": ReadAdmission()}
         # Requests in progress with a large body, by site.

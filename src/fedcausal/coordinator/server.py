@@ -5,8 +5,8 @@ import contextlib
 import logging
 import signal
 import socket
+import time
 from collections.abc import AsyncIterator, Iterator
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -139,7 +139,7 @@ async def serve_replica(
 async def run_node(
     directory: Path, thread_count: int, bind_host: str | None = None, web_listener: WebListener | None = None
 ) -> AsyncIterator[Node]:
-    """Run the replica's log and its HTTPS server."""
+    """Run the replica's log and its HTTPS server, on a `ReplicaEventLoop`."""
     node = Node(directory, thread_count, bind_host, web_listener)
     config = uvicorn.Config(
         create_app(node),
@@ -165,9 +165,11 @@ async def run_node(
         if web_listener:
             listeners[_open_listener(host, web_listener.port)] = web_listener.context
         serving = asyncio.create_task(server.serve([]))
-        create_protocol = partial(
-            _HttpProtocol, node, config=config, server_state=server.server_state, app_state={}
-        )
+
+        def create_protocol() -> _HttpProtocol:
+            node.api_load.record_connection(time.monotonic())
+            return _HttpProtocol(node, config=config, server_state=server.server_state, app_state={})
+
         accepting = [
             asyncio.create_task(accept_connections(listener, create_protocol, context, len(listeners)))
             for listener, context in listeners.items()

@@ -86,6 +86,7 @@ class Driver:
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
+        self.is_api_busy = False
         self._read_waiters: deque[tuple[Core, int, asyncio.Future[None]]] = deque()
         """By ascending read id. Hundreds wait at once, so each is woken only by its own confirmation."""
         self.was_disk_damaged = False
@@ -318,6 +319,7 @@ class Driver:
             incarnation_id=self.rollback_detector.incarnation_id,
             prefix=self.get_chosen_prefix(),
             object_store_error=self.cold_segments.error,
+            is_api_busy=self.is_api_busy,
         )
 
     async def _run_presence(self) -> None:

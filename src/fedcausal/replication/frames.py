@@ -92,6 +92,8 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     """For the recipient's latest report."""
     prefix: ChosenPrefix | None = None
     object_store_error: str | None = None
+    is_api_busy: bool = False
+    """See `ReplicatedLog.report_api_load`."""
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):

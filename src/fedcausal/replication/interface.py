@@ -195,6 +195,12 @@ class ReplicatedLog(Protocol):
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         """Name the peers that run but serve no client. One that a majority names stops leading."""
 
+    def report_api_load(self, is_busy: bool) -> None:
+        """Tell the peers whether this replica accepts and serves so many clients that a probe may wait."""
+
+    def is_api_busy(self, peer_id: str) -> bool:
+        """Return the peer's last report of its load."""
+
     async def add_member(self, replica_id: str, address: str) -> None:
         """On the leader, add a running replica that has an empty data directory. Ids are never reused."""
 

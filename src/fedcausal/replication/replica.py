@@ -188,6 +188,13 @@ class Replica:
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         self._driver.peers.unresponsive_ids = frozenset(peer_ids)
 
+    def report_api_load(self, is_busy: bool) -> None:
+        self._driver.is_api_busy = is_busy
+
+    def is_api_busy(self, peer_id: str) -> bool:
+        presence = self._driver.peers.get_presence(peer_id)
+        return presence is not None and presence.is_api_busy
+
     async def add_member(self, replica_id: str, address: str) -> None:
         await membership.change_membership(self._driver, None, (replica_id, address))
 

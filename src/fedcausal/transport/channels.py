@@ -23,6 +23,8 @@ from fedcausal.transport.transfer import Attempt
 # Below the replicas' 30 s. A TLS handshake takes 3 ms of the leader's event loop.
 _KEEP_ALIVE_TIMEOUT = 25.0
 _MAX_IDLE_CHANNEL_COUNT = 20
+# A replica that has just started gets every site's first connection, so the spare ones follow later.
+_REQUESTS_BEFORE_SPARE = 4
 _PROXY_VARIABLES = ("ALL_PROXY", "HTTP_PROXY", "HTTPS_PROXY", "NO_PROXY")
 
 
@@ -34,6 +36,8 @@ class Channel:
 
     def __init__(self, url: str, context: ssl.SSLContext, token: str) -> None:
         self.url = url
+        # Since the last TLS handshake.
+        self.request_count = 0
         self._token = token
         self._peer_certificate = b""
         self._authorization = ""
@@ -70,9 +74,10 @@ class Channel:
             # With an HTTPS proxy, the replica's handshake is the later one.
             self._peer_certificate = arguments["return_value"].get_extra_info("ssl_object").getpeercert(True)
             self._socket = arguments["return_value"].get_extra_info("socket")
-            self._authorization = ""
+            self._authorization, self.request_count = "", 0
         elif name == "http11.send_request_headers.started" and arguments["request"].method != b"CONNECT":
             attempt.attach_socket(self._socket)
+            self.request_count += 1
             self._authorization = self._authorization or build_authorization(
                 self._token, get_replica_name(ssl.DER_cert_to_PEM_cert(self._peer_certificate))
             )
@@ -86,6 +91,7 @@ class ChannelPool:
         self._context, self._token = context, token
         self._lock = threading.Lock()
         self._is_closed = False
+        self._held_urls: list[str] = []
         # Most recently used first. Creating one checks the proxy settings, and opens no socket.
         self._idle_channels = [Channel(first_url, context, token)]
 
@@ -99,19 +105,28 @@ class ChannelPool:
             self._close_surplus_channels()
 
     @contextmanager
-    def hold_channel(self, url: str) -> Iterator[Channel]:
+    def hold_channel(self, url: str, keeps_spare: bool = False) -> Iterator[Channel]:
+        """Requests with `keeps_spare` alternate between two channels, so that neither expires."""
         if not url.startswith("https://"):
             raise httpx.UnsupportedProtocol(f"replica URL {url!r} does not start with https://")
         with self._lock:
             if self._is_closed:
                 raise RuntimeError("the connection is closed")
-            if channel := next((item for item in self._idle_channels if item.url == url), None):
+            idle = [item for item in self._idle_channels if item.url == url]
+            channel = idle[0] if idle else None
+            if keeps_spare and channel and len(idle) > 1:
+                channel = idle[1]
+            elif keeps_spare and channel and url not in self._held_urls:
+                channel = channel if channel.request_count < _REQUESTS_BEFORE_SPARE else None
+            if channel:
                 self._idle_channels.remove(channel)
-        channel = channel or Channel(url, self._context, self._token)
+            channel = channel or Channel(url, self._context, self._token)
+            self._held_urls.append(url)
         try:
             yield channel
         finally:
             with self._lock:
+                self._held_urls.remove(url)
                 self._idle_channels.insert(0, channel)
                 self._close_surplus_channels()
 

@@ -5,6 +5,7 @@ import random
 import secrets
 import threading
 import time
+import zlib
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -56,6 +57,7 @@ _MAX_BACKOFF = 0.5
 _MAX_RESEND_COUNT = 5
 _MAX_RETRY_DELAY = 10
 _NOT_MODIFIED_STATUS = 304
+_GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 # The largest report takes 10 s at 1 Mbit/s.
 _REPORT_TIMEOUT = 30.0
 
@@ -299,7 +301,7 @@ class Connection:
             headers["If-None-Match"] = request.entity_tag
         if request.transfer.output:
             headers |= request.transfer.build_range_headers()
-        elif not self._has_size_limit:
+        else:
             headers["Accept-Encoding"] = "gzip"
         if request.position:
             headers[POSITION_HEADER] = request.position
@@ -308,7 +310,7 @@ class Connection:
         if self.credential.role == "site" and (urls := self._list_unreachable_urls()):
             headers[UNREACHABLE_HEADER] = " ".join(map(quote, urls))
         with (
-            self._channels.hold_channel(route.url) as channel,
+            self._channels.hold_channel(route.url, self._keeps_spare_channel(request)) as channel,
             channel.stream_response(
                 request.attempt,
                 request.method,
@@ -316,10 +318,16 @@ class Connection:
                 content=request.content,
                 params=request.params,
                 headers=headers,
-                timeout=httpx.Timeout(request.response_timeout, connect=_CONNECT_TIMEOUT),
+                timeout=httpx.Timeout(request.response_timeout, connect=self._get_connect_timeout(request)),
             ) as stream,
         ):
             return self._read_response(route, request, stream)
+
+    def _keeps_spare_channel(self, request: Request) -> bool:
+        return False
+
+    def _get_connect_timeout(self, request: Request) -> float:
+        return _CONNECT_TIMEOUT
 
     def _list_unreachable_urls(self) -> list[str]:
         with self._condition:
@@ -328,7 +336,7 @@ class Connection:
             return list(self._failure_times)
 
     def _read_response(self, route: Route, request: Request, stream: httpx.Response) -> httpx.Response:
-        """With a size limit nothing is decompressed, since a small body could expand without bound."""
+        """With a size limit httpx must not decompress, since a small body could expand without bound."""
         chunks, attempt, transfer = [], request.attempt, request.transfer
         if is_download := bool(transfer.output) and stream.is_success:
             transfer.start_body(attempt, stream)
@@ -341,8 +349,10 @@ class Connection:
                 transfer.write_chunk(attempt, chunk)
             else:
                 chunks.append(chunk)
-        stream.headers.pop("Content-Encoding", None)
-        return httpx.Response(stream.status_code, headers=stream.headers, content=b"".join(chunks))
+        content = b"".join(chunks)
+        if stream.headers.pop("Content-Encoding", None) == "gzip" and self._has_size_limit:
+            content = _decompress_body(content, int(self._max_response_size))
+        return httpx.Response(stream.status_code, headers=stream.headers, content=content)
 
     def _get_next_url(self, url: str, failed_urls: Collection[str] = ()) -> str:
         urls = self.credential.urls
@@ -355,6 +365,19 @@ def open_connection(credential_path: Path) -> Connection:
     """Return a connection whose witness outlasts the process."""
     credential = read_credential(credential_path)
     return Connection(credential, witness=open_witness(credential_path, credential.cluster_id))
+
+
+def _decompress_body(body: bytes, max_size: int) -> bytes:
+    decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+    try:
+        content = decompressor.decompress(body, max_size + 1)
+    except zlib.error as error:
+        raise httpx.DecodingError(str(error)) from error
+    if len(content) > max_size:
+        raise httpx.ReadError(f"the response is larger than {max_size} bytes")
+    if not decompressor.eof:
+        raise httpx.DecodingError("the compressed response is truncated")
+    return content
 
 
 def _get_detail(response: httpx.Response) -> str:

@@ -1,6 +1,7 @@
 """The cluster's certificate authority, bearer tokens and signing keys."""
 
 import datetime
+import functools
 import ipaddress
 import ssl
 from collections.abc import Callable, Collection
@@ -278,6 +279,7 @@ def _load_certificate(certificate_pem: str) -> x509.Certificate:
     return x509.load_pem_x509_certificate(certificate_pem.encode())
 
 
+@functools.lru_cache(maxsize=8)
 def _load_private_key(key_pair: KeyPair) -> ec.EllipticCurvePrivateKey:
     key = serialization.load_pem_private_key(key_pair.private_key_pem.encode(), None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)

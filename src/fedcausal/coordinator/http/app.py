@@ -34,7 +34,7 @@ from fedcausal.coordinator.http import (
 )
 from fedcausal.coordinator.http.auditing import start_audit
 from fedcausal.coordinator.http.authentication import find_token_owner, read_token_hash
-from fedcausal.coordinator.http.large_responses import LargeResponses
+from fedcausal.coordinator.http.large_responses import LargeResponses, compress_site_response
 from fedcausal.coordinator.http.metrics import Metrics
 from fedcausal.coordinator.http.openapi import build_openapi_document
 from fedcausal.coordinator.http.router import Consistency, Context, Operation, Router
@@ -114,12 +114,15 @@ def create_app(node: Node) -> Starlette:
         started_at = time.perf_counter()
         try:
             response = await handle_request(node, operation, request)
-            if (endpoint := operation.endpoint).role != "site":
+            if (endpoint := operation.endpoint).role == "site":
+                response = await compress_site_response(request, response)
+            else:
                 has_tag = (endpoint.method, endpoint.role, response.status_code) == ("GET", "viewer", 200)
                 response = await large_responses.convert_response(request, response, has_tag)
         except asyncio.CancelledError:
             # Only a shutdown cancels a request. uvicorn would log it as an error.
             return build_json_response({"detail": "the replica is stopping"}, 503)
+        node.api_load.record_response(response.status_code, time.monotonic())
         histogram = metrics.request_seconds.labels(operation.handler.__name__, response.status_code)
         histogram.observe(time.perf_counter() - started_at)
         return response

@@ -3,8 +3,11 @@
 import asyncio
 import time
 
+from fedcausal.coordinator.event_loop import get_replica_loop
+
 _TICK_INTERVAL = 0.05
 # Seconds. A request takes several iterations of the event loop, so a longer iteration counts as this.
+# So does a longer pass through the clients whose sockets are ready.
 MAX_STEP = 0.25
 
 
@@ -17,6 +20,8 @@ class RunningClock:
         return self._time + min(time.monotonic() - self._ticked_at, MAX_STEP)
 
     async def tick_continuously(self) -> None:
+        loop = get_replica_loop()
         while True:
-            self._time, self._ticked_at = self.get_time(), time.monotonic()
+            if loop.get_backlog_time() > self._ticked_at:
+                self._time, self._ticked_at = self.get_time(), time.monotonic()
             await asyncio.sleep(_TICK_INTERVAL)

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 # Writes are paced for this many seconds after a read.
 _READER_TIMEOUT = 2.0
@@ -9,6 +10,8 @@ _SAMPLE_DURATION = 0.001
 _MAX_CPU_SHARE = 0.4
 # Under any read load, a write starts at least this often.
 _MAX_WRITE_INTERVAL = 0.012
+# However many writes wait, none waits longer than this, or the sites' requests would time out.
+_MAX_WRITE_DELAY = 0.5
 # After a failover the search comes first.
 _TAKEOVER_DURATION = 2.0
 
@@ -32,10 +35,11 @@ class WritePacer:
     async def admit_write(self) -> None:
         if not self._paced_from <= time.monotonic() < self._paced_until:
             return
-        async with self._admission:
-            deadline = time.monotonic() + _MAX_WRITE_INTERVAL
-            while time.monotonic() < deadline and await _measure_cpu_share() > _MAX_CPU_SHARE:
-                pass
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_MAX_WRITE_DELAY), self._admission:
+                deadline = time.monotonic() + _MAX_WRITE_INTERVAL
+                while time.monotonic() < deadline and await _measure_cpu_share() > _MAX_CPU_SHARE:
+                    pass
 
 
 async def _measure_cpu_share() -> float:

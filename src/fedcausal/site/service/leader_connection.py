@@ -19,6 +19,7 @@ _MIN_WATCH_INTERVAL = 0.01
 # Abandoned attempts included. Each has a thread, a socket and a part of a response.
 _MAX_ATTEMPT_COUNT = 16
 _HEARTBEAT_TIMEOUT = 10.0
+_MAX_CONNECT_TIMEOUT = 8.0
 # RuntimeError is raised once the connection is closed.
 _ATTEMPT_ERRORS = (
     httpx.TransportError,
@@ -66,6 +67,14 @@ class LeaderConnection(Connection):
         request = Request("POST", messages.WORK_PATH, _HEARTBEAT_TIMEOUT, content, messages.CONTENT_TYPE)
         with suppress(*_ATTEMPT_ERRORS):
             self._send_attempt(self._route, request)
+
+    def _keeps_spare_channel(self, request: Request) -> bool:
+        """All sites send a charge beside their poll at the start of a round, which must need no handshake."""
+        return request.path == messages.WORK_PATH
+
+    def _get_connect_timeout(self, request: Request) -> float:
+        """A handshake waits for a busy leader as a request does, and its retry would only add load."""
+        return min(request.response_timeout, _MAX_CONNECT_TIMEOUT)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """An abandoned attempt is closed. One that is still connecting ends in its own thread."""
