@@ -51,7 +51,9 @@ def encode_indexed(column):
 
 
 def read_indexed(descriptor, location, column):
-    return read_chunks(descriptor, location, [column.dtype == np.uint8], len(column))[0]
+    return read_chunks(
+        descriptor, location, np.array([column.dtype == np.uint8]), len(column)
+    ).unpack_columns()[0]
 
 
 FORMATS = {

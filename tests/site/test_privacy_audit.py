@@ -101,13 +101,13 @@ def test_unapproved_variable_is_never_read(network, coordinator, monkeypatch):
     approved_names, read_names = tuple(name for name in DICTIONARY.names if name != "bmi"), set()
     network.create_site(variable_names=approved_names).start()
     assert coordinator.wait_for_offer().cohorts[0].variable_names == approved_names
-    read_block = FrozenTable.read_block
+    read_block = FrozenTable.read_packed_block
 
     def record_names(table, block_index, variable_names):
         read_names.update(variable_names)
         return read_block(table, block_index, variable_names)
 
-    monkeypatch.setattr(FrozenTable, "read_block", record_names)
+    monkeypatch.setattr(FrozenTable, "read_packed_block", record_names)
     queries = [
         build_event_query("families", regressor="bmi"),
         build_event_query("follow_up", regressor="crp"),

@@ -10,9 +10,10 @@ import pytest
 
 from fedcausal.api.site_messages import LEDGER_PATH
 from fedcausal.protocol.encoding import decode_arrays
-from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery
+from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MomentQuery
 from fedcausal.queries import executor
 from fedcausal.queries.family.kind import FamilyKind
+from fedcausal.queries.moment.kind import MomentKind
 from fedcausal.site.publication import computation
 from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
 from fedcausal.site.storage.answer_store import AnswerStore
@@ -82,6 +83,18 @@ def test_delay_of_a_family_pass_covers_a_complete_record(network, coordinator, m
     durations.clear()
     coordinator.request_answers(PLAN_QUERIES[:1])
     assert durations == [pytest.approx(1000, abs=1)]
+
+
+def test_delay_of_the_summaries_covers_an_unusual_record(network, coordinator, monkeypatch):
+    durations = []
+    monkeypatch.setattr(
+        computation, "draw_delay", lambda *values: durations.append(values[0] / values[1]) or 0.0
+    )
+    assert MomentKind().bound_extra_duration(MomentQuery()) > 0
+    monkeypatch.setattr(MomentKind, "bound_extra_duration", lambda self, query: 1000.0)
+    network.create_site().start()
+    coordinator.request_answers(SCREENING_QUERIES)
+    assert max(durations) == pytest.approx(1000, abs=1)
 
 
 def test_summaries_are_computed_ahead_and_charged_on_release(network, coordinator, monkeypatch):

@@ -1,15 +1,16 @@
 """Converts blocks of records to integer codes."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import MAX_VALUE_COUNT, PackedBlock, get_byte_items, read_packed_block
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable
-from fedcausal.numerics.columns import convert_address, list_addresses
-from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
+from fedcausal.numerics.columns import convert_address
+from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine, compile_subroutine
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.queries.marginal.answer import Grid
 
@@ -20,12 +21,22 @@ LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_ED
 
 # With fewer columns in a call, 8 threads spend much of their time passing the interpreter lock.
 _GROUP_SIZE = 64
-# The memory of one group's values and codes, and of the group before it.
+# The memory of one group's values, of a selection of them, and of the group before it.
 GROUP_BYTES = 12 * _GROUP_SIZE * BLOCK_ROW_COUNT
 # A cell count of 0 selects logarithmic bins.
 _GRID_DTYPE = np.dtype(
     [("center", "f4"), ("inverse_scale", "f4"), ("cell_count", "i4"), ("separates_zero", "?")]
 )
+
+
+class Scratch(NamedTuple):
+    """The buffers of `index_codes`."""
+
+    # One element for each row.
+    byte_items: NDArray[np.uint8]
+    items: NDArray[np.uint16]
+    # The code of each distinct value.
+    codes: NDArray[np.uint16]
 
 
 class BlockEncoder:
@@ -36,7 +47,7 @@ class BlockEncoder:
     ) -> None:
         self._table = table
         self._names = [variable.name for variable in variables]
-        self._grids = np.array(
+        self.grids = np.array(
             [
                 (grid.center, 1 / grid.scale, grid.cell_count, grid.separates_zero)
                 if grid
@@ -47,41 +58,71 @@ class BlockEncoder:
         )
         # The memory of one block's codes, and of the block before it.
         self.working_bytes = 4 * BLOCK_ROW_COUNT * len(variables)
-        self._groups = [slice(start, start + _GROUP_SIZE) for start in range(0, len(variables), _GROUP_SIZE)]
+
+    def read_block(self, block_index: int) -> PackedBlock:
+        return read_packed_block(self._table, block_index, self._names)
+
+    def read_groups(self, block_index: int) -> Iterator[tuple[slice, PackedBlock]]:
+        """Yield some variables' indices and values at a time."""
+        for start in range(0, len(self._names), _GROUP_SIZE):
+            group = slice(start, start + _GROUP_SIZE)
+            yield group, read_packed_block(self._table, block_index, self._names[group])
 
     def encode_block(self, block_index: int) -> NDArray[np.uint16]:
         """Return one row of codes for each variable."""
         codes = np.empty((len(self._names), 0), np.uint16)
-        for group in self._groups:
-            columns = self._table.read_block(block_index, self._names[group])
+        for group, block in self.read_groups(block_index):
             if not codes.size:
-                codes = np.empty((len(self._names), len(columns[0])), np.uint16)
-            _encode_columns(list_addresses(columns), self._grids[group], codes[group])
+                codes = np.empty((len(self._names), block.row_count), np.uint16)
+            _encode_columns(block.layouts, self.grids[group], codes[group])
         return codes
 
-    def encode_groups(self, block_index: int) -> Iterator[tuple[slice, NDArray[np.uint16]]]:
-        """Yield some variables' indices and codes at a time, in one buffer that stays in the CPU's cache."""
-        buffer = np.empty(0, np.uint16)
-        for group in self._groups:
-            columns = self._table.read_block(block_index, self._names[group])
-            if not buffer.size:
-                buffer = np.empty((len(columns), len(columns[0])), np.uint16)
-            _encode_columns(list_addresses(columns), self._grids[group], buffer[: len(columns)])
-            yield group, buffer[: len(columns)]
+    def encode_values(self, block: PackedBlock) -> NDArray[np.uint16]:
+        """Like `encode_block`, for the result of `read_block` or a selection of its rows."""
+        codes = np.empty((len(self._names), block.row_count), np.uint16)
+        _encode_columns(block.layouts, self.grids, codes)
+        return codes
 
 
 @compile_kernel
-def _encode_columns(addresses: NDArray[np.intp], grids: NDArray[np.void], codes: NDArray[np.uint16]) -> None:
-    for index in range(len(addresses)):
-        pointer, output = convert_address(addresses[index, 0]), codes[index]
-        if addresses[index, 1] == 1:
-            levels = numba.carray(pointer, len(output), np.uint8)
-            for row in range(len(levels)):
-                output[row] = levels[row]
-        elif grids[index].cell_count:
-            _encode_cells(numba.carray(pointer, len(output), np.float32), grids[index], output)
+def _encode_columns(layouts: NDArray[np.void], grids: NDArray[np.void], codes: NDArray[np.uint16]) -> None:
+    byte_items, item_codes = np.empty(codes.shape[1], np.uint8), np.empty(MAX_VALUE_COUNT, np.uint16)
+    for index in range(len(layouts)):
+        output = codes[index]
+        items = index_codes(layouts[index], grids[index], Scratch(byte_items, output, item_codes))
+        for row in range(len(output) if layouts[index].value_count else 0):
+            output[row] = item_codes[items[row]]
+
+
+@compile_subroutine
+def allocate_scratch(row_count: int) -> Scratch:
+    return Scratch(
+        np.empty(row_count, np.uint8), np.empty(row_count, np.uint16), np.empty(MAX_VALUE_COUNT, np.uint16)
+    )
+
+
+@compile_shared_subroutine
+def index_codes(layout: Any, grid: Any, scratch: Scratch) -> NDArray[np.uint16]:
+    """Return each row's index in `scratch.codes`, so that each distinct value is coded once.
+
+    If `layout.value_count` is 0, return `scratch.items` with the rows' codes themselves.
+    """
+    items = scratch.items
+    if not layout.is_discrete:
+        address, codes = layout.address, items
+        if layout.value_count:
+            address, codes = layout.value_address, scratch.codes[: layout.value_count]
+        if grid.cell_count:
+            _encode_cells(numba.carray(convert_address(address), len(codes), np.float32), grid, codes)
         else:
-            _encode_magnitudes(numba.carray(pointer, len(output), np.uint32), output)
+            _encode_magnitudes(numba.carray(convert_address(address), len(codes), np.uint32), codes)
+    if layout.bit_width == 16:
+        items = numba.carray(convert_address(layout.address), len(items), np.uint16)
+    elif layout.bit_width <= 8:
+        byte_items = get_byte_items(layout, scratch.byte_items)
+        for row in range(len(items)):
+            items[row] = byte_items[row]
+    return items
 
 
 @compile_subroutine

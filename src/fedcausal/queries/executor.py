@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import PackedBlock, read_packed_block
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Dictionary
@@ -124,6 +125,10 @@ class _MonitoredTable:
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         self.is_read = True
         return self._table.read_block(block_index, variable_names)
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        self.is_read = True
+        return read_packed_block(self._table, block_index, variable_names)
 
 
 class _MonitoredMechanism:

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from fedcausal.ingest.packed import PackedBlock, read_transformed_block
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column, find_missing
 from fedcausal.protocol.dictionary import MIN_HORIZON, Dictionary, FollowUp
 from fedcausal.protocol.errors import InputError
@@ -57,6 +58,10 @@ class TruncatedTable:
             elif name in self._horizons:
                 columns[index] = _protect_column(np.minimum(columns[index], np.float32(self._horizons[name])))
         return columns
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        names = self._follow_ups.keys() | self._horizons.keys()
+        return read_transformed_block(self, self._source, names, block_index, variable_names)
 
 
 def shorten_horizons(dictionary: Dictionary, time_marginals: Sequence[Marginal]) -> list[FollowUp]:
@@ -133,6 +138,9 @@ class ResidualTable:
                 outcomes = clip_outcomes(columns[index], residual.max_outcome)
                 columns[index] = _protect_column(outcomes - np.float32(residual.rate) * times)
         return columns
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        return read_transformed_block(self, self._source, self._residuals, block_index, variable_names)
 
 
 def _protect_column(column: Column) -> Column:

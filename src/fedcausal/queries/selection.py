@@ -3,13 +3,11 @@
 from collections.abc import Callable, Sequence
 from functools import cached_property
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import PackedBlock, read_packed_block
 from fedcausal.ingest.table import CohortTable, Column
-from fedcausal.numerics.columns import convert_address, list_addresses
-from fedcausal.numerics.compilation import compile_kernel
 
 # The rows of each block in one table's latest sample, by its `max_record_count`. It only saves time.
 Samples = dict[int, list[NDArray[np.uint16]]]
@@ -30,29 +28,8 @@ class SelectedTable:
         return sum(len(self._get_rows(index)) for index in range(self.block_count))
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
-        rows, sources = self._get_rows(block_index), self._source.read_block(block_index, variable_names)
-        columns = [np.empty(len(rows), column.dtype) for column in sources]
-        _copy_rows(list_addresses(sources), rows, list_addresses(columns))
-        for column in columns:
-            column.flags.writeable = False
-        return columns
+        return self.read_packed_block(block_index, variable_names).unpack_columns()
 
-
-@compile_kernel
-def _copy_rows(sources: NDArray[np.intp], rows: NDArray[np.uint16], targets: NDArray[np.intp]) -> None:
-    for index in range(len(sources)):
-        source, target = convert_address(sources[index, 0]), convert_address(targets[index, 0])
-        if sources[index, 1] == 1:
-            codes, selected_codes = (
-                numba.carray(source, 2**16, np.uint8),
-                numba.carray(target, 2**16, np.uint8),
-            )
-            for position in range(len(rows)):
-                selected_codes[position] = codes[rows[position]]
-        else:
-            words, selected_words = (
-                numba.carray(source, 2**16, np.uint32),
-                numba.carray(target, 2**16, np.uint32),
-            )
-            for position in range(len(rows)):
-                selected_words[position] = words[rows[position]]
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        block = read_packed_block(self._source, block_index, variable_names)
+        return block.select_rows(self._get_rows(block_index))

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import PackedBlock, read_transformed_block
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
 from fedcausal.numerics.compilation import compile_short_kernel
 from fedcausal.protocol.dictionary import Dictionary
@@ -49,6 +50,9 @@ class SubgroupTable:
             _remove_values(column, states[name]) if name in states else column
             for name, column in zip(variable_names, columns, strict=True)
         ]
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        return read_transformed_block(self, self.source, self.selectors, block_index, variable_names)
 
     def read_states(self, block_index: int, names: Sequence[str]) -> Mapping[str, NDArray[np.uint8]]:
         """Return each record's state for those of `names` with a selector, whose own subgroup applies too."""

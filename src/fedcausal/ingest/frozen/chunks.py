@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.digest import mix_bits
+from fedcausal.ingest.packed import LAYOUT_DTYPE, MAX_VALUE_COUNT, PackedBlock
 from fedcausal.ingest.table import Column
 from fedcausal.numerics.columns import convert_address, list_addresses
 from fedcausal.numerics.compilation import compile_shared_subroutine
@@ -23,9 +24,7 @@ Bytes = NDArray[np.uint8]
 Words = NDArray[np.uint32]
 
 _HEADER_SIZE = 8
-_MAX_DISTINCT_COUNT = 1 << 14
 _HASH_BITS = 15
-_BYTE_ONES = 0x0101010101010101
 _GOLDEN_RATIO = 0x9E3779B97F4A7C15
 
 _pread = numba.types.ExternalFunction(
@@ -58,40 +57,40 @@ def _encode_chunks(addresses: NDArray[np.intp], row_count: int) -> tuple[Bytes, 
 
 
 def read_chunks(
-    descriptor: int, locations: NDArray[np.uint64], is_discrete: Sequence[bool], row_count: int
-) -> list[Column]:
-    """Read, verify and decode the chunks whose (offset, size, checksum) are the rows of `locations`.
+    descriptor: int, locations: NDArray[np.uint64], is_discrete: NDArray[np.bool_], row_count: int
+) -> PackedBlock:
+    """Read and verify the chunks whose (offset, size, checksum) are the rows of `locations`.
 
     Stops before the first chunk that is unreadable or altered. All the work is one call without the
     interpreter lock: handing the lock over for every chunk made 8 threads slower than one.
     """
-    discrete_count = sum(is_discrete)
-    codes = np.empty((discrete_count, row_count), np.uint8)
-    values = np.empty((len(is_discrete) - discrete_count, row_count), np.float32)
-    valid_count = _read_chunks(
-        descriptor, locations, np.array(is_discrete, np.bool_), codes, values.view(np.uint32)
-    )
-    codes.flags.writeable = values.flags.writeable = False
-    code_rows, value_rows = iter(codes), iter(values)
-    return [next(code_rows if flag else value_rows) for flag in is_discrete[:valid_count]]
+    buffer, layouts = np.empty(int(locations[:, 1].sum()), np.uint8), np.zeros(len(locations), LAYOUT_DTYPE)
+    valid_count = _read_chunks(descriptor, locations, is_discrete, buffer, layouts)
+    return PackedBlock(row_count, layouts[:valid_count], [buffer])
 
 
 @compile_cached()
 def _read_chunks(
-    descriptor: int, locations: NDArray[np.uint64], is_discrete: NDArray[np.bool_], codes: Bytes, words: Words
+    descriptor: int,
+    locations: NDArray[np.uint64],
+    is_discrete: NDArray[np.bool_],
+    buffer: Bytes,
+    layouts: NDArray[np.void],
 ) -> int:
-    discrete_count = 0
+    start = 0
     for index in range(len(locations)):
-        chunk = np.empty(np.intp(locations[index, 1]), np.uint8)
+        chunk, layout = buffer[start : start + np.intp(locations[index, 1])], layouts[index]
         size = _pread(descriptor, chunk.ctypes, len(chunk), np.int64(locations[index, 0]))
         if size != len(chunk) or _compute_checksum(chunk) != locations[index, 2]:
             return index
-        bit_width, parameter = chunk.view(np.uint32)[0], chunk.view(np.uint32)[1]
+        layout.bit_width, parameter = chunk.view(np.uint32)[0], chunk.view(np.uint32)[1]
+        layout.address, layout.is_discrete = np.int64(chunk.ctypes.data) + _HEADER_SIZE, is_discrete[index]
         if is_discrete[index]:
-            _decode_codes(chunk[_HEADER_SIZE:], bit_width, parameter, codes[discrete_count])
-            discrete_count += 1
+            layout.code_offset = parameter
         else:
-            _decode_words(chunk[_HEADER_SIZE:], bit_width, parameter, words[index - discrete_count])
+            layout.value_address, layout.value_count = layout.address, parameter
+            layout.address += 4 * layout.value_count
+        start += size
     return len(locations)
 
 
@@ -134,30 +133,6 @@ def _encode_codes(codes: Bytes) -> Bytes:
     return chunk
 
 
-@numba.njit
-def _decode_codes(packed: Bytes, bit_width: int, offset: int, codes: Bytes) -> None:
-    """Decode the 8 bytes of a word together. LLVM would give each byte a 64-bit lane of its own."""
-    mask, words, high_bits = (
-        (1 << bit_width) - 1,
-        packed.view(np.uint64),
-        np.uint64(_BYTE_ONES) << np.uint64(7),
-    )
-    masks, offsets = np.uint64(mask) * np.uint64(_BYTE_ONES), np.uint64(offset) * np.uint64(_BYTE_ONES)
-    for plane_index in range(8 // bit_width):
-        plane, shift = (
-            codes[plane_index * len(packed) : (plane_index + 1) * len(packed)],
-            plane_index * bit_width,
-        )
-        plane_words = plane[: len(plane) // 8 * 8].view(np.uint64)
-        for index in range(len(plane_words)):
-            values = (words[index] >> np.uint64(shift)) & masks
-            # Without the high bits, no byte carries into the next.
-            sums = (values & ~high_bits) + (offsets & ~high_bits)
-            plane_words[index] = sums ^ ((values ^ offsets) & high_bits)
-        for index in range(8 * len(plane_words), len(plane)):
-            plane[index] = ((packed[index] >> shift) & mask) + offset
-
-
 @compile_shared_subroutine
 def _encode_words(words: Words) -> Bytes:
     distinct, indices = _index_words(words)
@@ -176,21 +151,6 @@ def _encode_words(words: Words) -> Bytes:
     return chunk
 
 
-@numba.njit
-def _decode_words(content: Bytes, bit_width: int, distinct_count: int, words: Words) -> None:
-    distinct, indices = content.view(np.uint32), content[4 * distinct_count :]
-    if bit_width == 8:
-        for row in range(len(words)):
-            words[row] = distinct[indices[row]]
-    elif bit_width == 16:
-        wide_indices = indices.view(np.uint16)
-        for row in range(len(words)):
-            words[row] = distinct[wide_indices[row]]
-    else:
-        for row in range(len(words)):
-            words[row] = distinct[row]
-
-
 @numba.njit(inline="always")
 def _copy_values(source: Column, destination: Column) -> None:
     """Slice assignment compiles several times slower than this loop."""
@@ -203,7 +163,7 @@ def _index_words(words: Words) -> tuple[Words, Column]:
     """Return the distinct words and each row's index among them, or no words if there are too many."""
     # An open-addressing table of indices into `distinct`, counted from 1.
     slots = np.zeros(1 << _HASH_BITS, np.uint16)
-    distinct = np.empty(_MAX_DISTINCT_COUNT + 1, np.uint32)
+    distinct = np.empty(MAX_VALUE_COUNT + 1, np.uint32)
     indices = np.empty(len(words), np.uint16)
     distinct_count = 0
     for row in range(len(words)):
@@ -212,7 +172,7 @@ def _index_words(words: Words) -> tuple[Words, Column]:
         while slots[slot] != 0 and distinct[slots[slot]] != word:
             slot = (slot + np.uint64(1)) & np.uint64((1 << _HASH_BITS) - 1)
         if slots[slot] == 0:
-            if distinct_count == _MAX_DISTINCT_COUNT:
+            if distinct_count == MAX_VALUE_COUNT:
                 return distinct[:0], indices
             distinct_count += 1
             slots[slot] = distinct_count

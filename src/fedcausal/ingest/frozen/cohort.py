@@ -24,6 +24,7 @@ from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, count_pass_threads, ma
 from fedcausal.ingest.digest import BlockHash, combine_block_hashes, hash_block
 from fedcausal.ingest.errors import CorruptCohortError, DataError
 from fedcausal.ingest.frozen.chunks import Bytes, encode_chunks, read_chunks
+from fedcausal.ingest.packed import PackedBlock
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
 from fedcausal.protocol.errors import InputError
@@ -147,7 +148,7 @@ class FrozenTable:
         self.row_count = sum(manifest.block_row_counts)
         self.block_count = len(manifest.block_row_counts)
         self._block_row_counts = manifest.block_row_counts
-        self._is_discrete = manifest.is_discrete
+        self._is_discrete = np.array(manifest.is_discrete, np.bool_)
         self._column_indices = {name: index for index, name in enumerate(self.variable_names)}
         entries = np.frombuffer(manifest.chunk_index, "<u8").reshape(-1, 2)
         offsets = _HEADER.size + np.cumsum(entries[:, 0]) - entries[:, 0]
@@ -155,14 +156,16 @@ class FrozenTable:
         self._chunks = np.column_stack([offsets, entries]).reshape(shape)
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
-        indices = [self._column_indices[name] for name in variable_names]
-        locations = self._chunks[block_index].take(indices, axis=0)
-        is_discrete = [self._is_discrete[index] for index in indices]
-        columns = read_chunks(self._descriptor, locations, is_discrete, self._block_row_counts[block_index])
-        if len(columns) < len(indices):
-            name = variable_names[len(columns)]
+        return self.read_packed_block(block_index, variable_names).unpack_columns()
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        indices = np.fromiter(map(self._column_indices.__getitem__, variable_names), np.intp)
+        locations, row_count = self._chunks[block_index, indices], self._block_row_counts[block_index]
+        block = read_chunks(self._descriptor, locations, self._is_discrete[indices], row_count)
+        if len(block.layouts) < len(indices):
+            name = variable_names[len(block.layouts)]
             raise self._create_error(f"block {block_index} of {name!r} is unreadable or fails its checksum")
-        return columns
+        return block
 
     def _read_manifest(self) -> _Manifest:
         magic, version = _HEADER.unpack(self._read_bytes(0, _HEADER.size))

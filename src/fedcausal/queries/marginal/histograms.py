@@ -12,6 +12,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import MAX_VALUE_COUNT
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
 from fedcausal.numerics.compilation import compile_subroutine, count_bits
 from fedcausal.numerics.kernels import compile_cached
@@ -19,7 +20,14 @@ from fedcausal.numerics.tiles import find_code
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
-from fedcausal.queries.encoder import GROUP_BYTES, LOGARITHMIC_BIN_COUNT, LOGARITHMIC_EDGES, BlockEncoder
+from fedcausal.queries.encoder import (
+    GROUP_BYTES,
+    LOGARITHMIC_BIN_COUNT,
+    LOGARITHMIC_EDGES,
+    BlockEncoder,
+    allocate_scratch,
+    index_codes,
+)
 from fedcausal.queries.marginal.answer import (
     MAX_UNMASKED_SHARE,
     MEDIAN_INDEX,
@@ -38,6 +46,8 @@ _FLOOR_RHO_SHARE = 1e-6
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
 _BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
 _FLAG_CODES = (0, 1, MISSING_CODE)
+# Several counters for each item let consecutive increments of one item overlap.
+_COUNTER_COUNT = 8
 
 
 class _Estimator:
@@ -231,8 +241,10 @@ def _count_values(
     def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
         counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
         for block_index in block_indices:
-            for indices, codes in encoder.encode_groups(block_index):
-                _count_codes(codes, is_binary[indices], counts[indices])
+            for group, block in encoder.read_groups(block_index):
+                _count_codes(
+                    block.layouts, block.row_count, encoder.grids[group], is_binary[group], counts[group]
+                )
         return counts
 
     return sum_over_blocks(table, count_blocks, thread_count, GROUP_BYTES)
@@ -270,21 +282,34 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
 
 
 @compile_cached()
-def _count_codes(codes: NDArray[np.uint16], is_binary: NDArray[np.bool_], counts: NDArray[np.int64]) -> None:
-    """Add the histogram of each row of `codes` to that row of `counts`."""
-    for variable in range(len(codes)):
-        if is_binary[variable] and _count_flags(codes[variable], counts[variable]):
+def _count_codes(
+    layouts: NDArray[np.void],
+    row_count: int,
+    grids: NDArray[np.void],
+    is_binary: NDArray[np.bool_],
+    counts: NDArray[np.int64],
+) -> None:
+    """Add the histogram of each column's codes to its row of `counts`."""
+    # A counter gets at most an eighth of a block's rows, and the remainder.
+    scratch, counters = allocate_scratch(row_count), np.empty((MAX_VALUE_COUNT, _COUNTER_COUNT), np.uint16)
+    for variable in range(len(layouts)):
+        items = index_codes(layouts[variable], grids[variable], scratch)
+        if is_binary[variable] and _count_flags(items, counts[variable]):
             continue
-        # Eight sets of counters let consecutive increments of one bin overlap.
-        partial_counts, row = np.zeros((8, _BIN_COUNT), np.int32), codes[variable]
-        for group in range(len(row) // 8):
-            for part in range(8):
-                partial_counts[part, row[8 * group + part]] += 1
-        for index in range(len(row) // 8 * 8, len(row)):
-            counts[variable, row[index]] += 1
-        for part in range(8):
-            for code in range(_BIN_COUNT):
-                counts[variable, code] += partial_counts[part, code]
+        value_count = layouts[variable].value_count
+        for item in range(value_count or _BIN_COUNT):
+            for part in range(_COUNTER_COUNT):
+                counters[item, part] = 0
+        for group in range(row_count // _COUNTER_COUNT):
+            for part in range(_COUNTER_COUNT):
+                counters[items[_COUNTER_COUNT * group + part], part] += 1
+        for row in range(row_count - row_count % _COUNTER_COUNT, row_count):
+            counters[items[row], 0] += 1
+        for item in range(value_count or _BIN_COUNT):
+            count = 0
+            for part in range(_COUNTER_COUNT):
+                count += counters[item, part]
+            counts[variable, scratch.codes[item] if value_count else item] += count
 
 
 @compile_subroutine

@@ -15,6 +15,9 @@ from fedcausal.queries.features import MAX_BASIS_SIZE, NO_MASK, OBSERVED_MASK
 from fedcausal.queries.kind import Computation, SummaryKind, list_variables
 from fedcausal.queries.moment.noisy_gram import compute_moment_answer
 
+# In seconds. A record with an unusual code in each of 300 variables takes under a third of this.
+_UNUSUAL_RECORD_DURATION = 5e-5
+
 
 class MomentKind(SummaryKind[MomentQuery]):
     query_type = MomentQuery
@@ -24,6 +27,10 @@ class MomentKind(SummaryKind[MomentQuery]):
         "A record's features are scaled to a norm bound that comes from noisy counts, which bounds their "
         "outer product. See queries/moment/noisy_gram.py and pair_gate.py."
     )
+
+    def bound_extra_duration(self, query: MomentQuery) -> float:
+        """The passes skip each variable's most frequent code."""
+        return _UNUSUAL_RECORD_DURATION
 
     def compute_answers(
         self, computation: Computation[MomentQuery], queries: Sequence[MomentQuery]

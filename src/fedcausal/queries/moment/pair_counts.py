@@ -3,29 +3,45 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import count_bits
-from fedcausal.numerics.kernels import compile_cached
-from fedcausal.numerics.tiles import find_code
+from fedcausal.numerics.compilation import compile_kernel, compile_subroutine, count_bits
+from fedcausal.queries.sparse_codes import SparseCodes
 
 
-@compile_cached()
+@compile_kernel
 def count_pairs(
-    codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16], counts: NDArray[np.int64]
+    sparse: SparseCodes, row_count: int, missing_codes: NDArray[np.uint16], counts: NDArray[np.int64]
 ) -> None:
     """Add to the packed triangle `counts` the number of records that have both variables."""
-    variable_count, row_count = codes.shape
-    bits = np.empty((variable_count, -(-row_count // 64)), np.uint64)
-    missing_counts = np.zeros(variable_count, np.int64)
-    for a in range(variable_count):
+    bits = np.empty((len(missing_codes), -(-row_count // 64)), np.uint64)
+    missing_counts = np.zeros(len(missing_codes), np.int64)
+    for a in range(len(missing_codes)):
         words = bits[a]
-        find_code(codes[a], missing_codes[a], words)
+        _find_rows(sparse, a, missing_codes[a], row_count, words)
         missing_counts[a] = _count_common_bits(words, words)
         for b in range(a + 1):
             common = _count_common_bits(words, bits[b]) if missing_counts[a] and missing_counts[b] else 0
             counts[a * (a + 1) // 2 + b] += row_count - missing_counts[a] - missing_counts[b] + common
 
 
-@compile_cached()
+@compile_subroutine
+def _find_rows(
+    sparse: SparseCodes, variable: int, code: np.uint16, row_count: int, words: NDArray[np.uint64]
+) -> None:
+    """Set the bits of the rows in which `variable` has `code`, and clear all others."""
+    is_skipped, bitmap = sparse.skipped_codes[variable] == code, sparse.bitmaps[variable]
+    for index in range(len(words)):
+        words[index] = ~bitmap[index] if is_skipped else np.uint64(0)
+    words[-1] &= ~np.uint64(0) >> np.uint64(-row_count % 64)
+    start, stop = sparse.starts[variable, 0], sparse.starts[variable, -1]
+    rows, codes, has_code = sparse.rows[start:stop], sparse.codes[start:stop], False
+    for entry in range(len(codes)):
+        has_code |= codes[entry] == code
+    for entry in range(len(codes) if has_code else 0):
+        row = np.uint64(rows[entry])
+        words[row >> np.uint64(6)] |= np.uint64(codes[entry] == code) << (row & np.uint64(63))
+
+
+@compile_subroutine
 def _count_common_bits(first: NDArray[np.uint64], second: NDArray[np.uint64]) -> int:
     count = 0
     for index in range(len(first)):

@@ -15,13 +15,14 @@ from fedcausal.queries.moment.runs import (
     CHUNK_ROW_COUNT,
     LAST_SLOT,
     MAX_MAGNITUDE,
-    NO_CODE,
     PANEL_WIDTH,
     RUN_LENGTH,
     SEGMENT_WIDTH,
     VARIABLE_DTYPE,
     RunProgram,
+    Workspace,
 )
+from fedcausal.queries.sparse_codes import NO_CODE
 
 Integers = NDArray[np.int64]
 
@@ -37,23 +38,27 @@ class RunPlan(NamedTuple):
     program: RunProgram
     # For the intercept and each feature: its column.
     columns: NDArray[np.intp]
-    # By column: the feature of the skipped code, or 0.
-    baselines: NDArray[np.int64]
+
+
+def choose_skipped_codes(sample: NDArray[np.uint16]) -> NDArray[np.uint16]:
+    """Return the most frequent code of each row of `sample`, or NO_CODE if that is not frequent."""
+    sample = sample[:, : CHUNK_ROW_COUNT // 2]
+    histograms = (np.bincount(codes, minlength=1) for codes in sample)
+    min_count = _MIN_SKIPPED_SHARE * sample.shape[1]
+    return np.array([item.argmax() if item.max() > min_count else NO_CODE for item in histograms], np.uint16)
 
 
 def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -> RunPlan | None:
     """Return None if the dense kernel is faster on records like `sample`, which must not be empty.
 
-    The kernel must omit each record that has a feature beyond MAX_MAGNITUDE.
+    The kernel's codes must skip `choose_skipped_codes(sample)`, and it must omit each record that has a
+    feature beyond MAX_MAGNITUDE.
     """
     tables = [table.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE) for table in tables]
     sample = sample[:, : CHUNK_ROW_COUNT // 2]
     histograms = [np.bincount(codes) for codes in sample]
     run_counts = [-(-counts // RUN_LENGTH) for counts in histograms]
-    skipped_codes = [
-        int(counts.argmax()) if counts.max() > _MIN_SKIPPED_SHARE * sample.shape[1] else NO_CODE
-        for counts in histograms
-    ]
+    skipped_codes = choose_skipped_codes(sample).tolist()
     widths = np.array([len(table) for table in tables])
     # A variable's cost for each column up to its own.
     costs = (RUN_LENGTH * _ADDITION_COST + widths) * [
@@ -65,14 +70,8 @@ def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -
     cost = (costs[order] * (widths[order].cumsum() + PANEL_WIDTH / 2) + _VALUE_COST).sum()
     if cost > widths.sum() ** 2 / 2:
         return None
-    # The intercept is a constant feature of the variable with the fewest runs, and is last. So its totals
-    # are the sums of all columns.
-    carrier = int(np.argmin([counts.sum() for counts in run_counts]))
-    intercept = np.full((1, tables[carrier].shape[1]), FEATURE_UNIT, np.int16)
-    program, baselines = _build_program(
-        [*(tables[index] for index in order), intercept],
-        [*order, carrier],
-        [*(skipped_codes[index] for index in order), NO_CODE],
+    program = _build_program(
+        [tables[index] for index in order], order.tolist(), [skipped_codes[index] for index in order]
     )
     padding = sum(int(counts.sum()) * RUN_LENGTH for counts in run_counts) - sample.size
     skipped_count = sum(
@@ -84,12 +83,13 @@ def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -
     columns = [
         start + np.arange(width) for start, width in zip(starts[np.argsort(order)], widths, strict=True)
     ]
-    return RunPlan(program, np.concatenate([starts[-1:], *columns]), baselines)
+    return RunPlan(program, np.concatenate([[widths.sum()], *columns]))
 
 
 def _build_program(
     tables: Sequence[NDArray[np.int16]], code_rows: Sequence[int], skipped_codes: Sequence[int]
-) -> tuple[RunProgram, NDArray[np.int64]]:
+) -> RunProgram:
+    """The intercept's column follows those of `tables`."""
     code_count = max(table.shape[1] for table in tables)
     variables = np.zeros(len(tables), VARIABLE_DTYPE)
     max_squares = np.zeros((len(tables), code_count, 2), np.int64)
@@ -101,28 +101,31 @@ def _build_program(
         max_squares[index, : table.shape[1]] = np.abs([difference, table]).max(axis=1).T
         differences.append(difference.T.ravel())
         offset += table.size
-        while len(table):
+        while len(difference):
             panel, lane = divmod(column, PANEL_WIDTH)
-            count, shift = min(len(table), SEGMENT_WIDTH, PANEL_WIDTH - lane), max(lane - LAST_SLOT, 0)
+            count, shift = min(len(difference), SEGMENT_WIDTH, PANEL_WIDTH - lane), max(lane - LAST_SLOT, 0)
             lookups.append(np.zeros((code_count, SEGMENT_WIDTH), np.int16))
-            lookups[-1][: table.shape[1], shift : shift + count] = table[:count].T
+            lookups[-1][: table.shape[1], shift : shift + count] = difference[:count].T
             segments.append((code_row, lane - shift, panel))
-            table, column = table[count:], column + count
-    rows = np.array(segments, np.intp)
-    program = RunProgram(
+            difference, column = difference[count:], column + count
+    rows, panel_count = np.array(segments, np.intp), column // PANEL_WIDTH + 1
+    baseline_rows = np.zeros(panel_count * PANEL_WIDTH, np.int16)
+    baseline_rows[: column + 1] = np.concatenate([*baselines, [FEATURE_UNIT]])
+    return RunProgram(
         variables,
         np.concatenate(differences),
         max_squares * max_squares,
         rows[:, :2].copy(),
-        np.searchsorted(rows[:, 2], np.arange(rows[-1, 2] + 2)),
+        np.searchsorted(rows[:, 2], np.arange(panel_count + 1)),
         np.array(lookups),
+        baseline_rows.reshape(panel_count, PANEL_WIDTH),
     )
-    return program, np.concatenate(baselines).astype(np.int64)
 
 
-def pack_totals(plan: RunPlan, totals: NDArray[np.int64]) -> NDArray[np.int64]:
-    """Return the packed lower triangle of the Gram matrix, from the totals of a `Workspace`."""
-    return _pack_totals(plan.columns, plan.baselines, totals[:, -1].ravel() // FEATURE_UNIT, totals)
+def pack_totals(plan: RunPlan, workspace: Workspace) -> NDArray[np.int64]:
+    """Return the packed lower triangle of the Gram matrix of the records that were added to `workspace`."""
+    baselines = plan.program.baselines.ravel().astype(np.int64)
+    return _pack_totals(plan.columns, baselines, workspace.column_sums.ravel(), workspace.totals)
 
 
 @compile_kernel

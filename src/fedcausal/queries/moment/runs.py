@@ -25,7 +25,8 @@ from fedcausal.numerics.simd import (
     broadcast_value,
     shuffle_lanes,
 )
-from fedcausal.numerics.tiles import Selection, allocate_selection, find_other_codes, select_rows
+from fedcausal.queries.features import FEATURE_UNIT
+from fedcausal.queries.sparse_codes import NO_CODE, TILE_ROW_COUNT, SparseCodes
 
 PANEL_WIDTH = 32
 RUN_LENGTH = 16
@@ -36,9 +37,6 @@ CHUNK_ROW_COUNT = 16384
 # The features that one lookup copies. The segments in a panel's last columns share one slot.
 SEGMENT_WIDTH = 8
 LAST_SLOT = PANEL_WIDTH - SEGMENT_WIDTH
-NO_CODE = 2**16 - 1
-# These rows of a panel stay in the first-level cache while they are filled.
-_FILL_ROW_COUNT = 128
 
 _INT16, _INT32, _INT64 = map(ir.IntType, (16, 32, 64))
 _WORDS = ir.VectorType(_INT16, REGISTER_LANE_COUNT)
@@ -61,8 +59,10 @@ class RunProgram(NamedTuple):
     segments: NDArray[np.intp]
     # For each panel its first segment, and then the number of segments.
     segment_starts: NDArray[np.intp]
-    # By (segment, code, feature).
+    # By (segment, code, feature): the differences again.
     lookups: NDArray[np.int16]
+    # By (panel, column of the panel): the feature of the skipped code, or 0. The intercept is last.
+    baselines: NDArray[np.int16]
     chunk_row_count: int = CHUNK_ROW_COUNT // 2
 
 
@@ -72,31 +72,29 @@ class Workspace(NamedTuple):
     # From the row of a variable's first column: its runs' differences, by (run pair, feature, 2).
     coefficients: NDArray[np.int16]
     run_pair_counts: NDArray[np.int64]
-    # The records of a chunk that do not have a variable's skipped code.
-    bitmap: NDArray[np.uint64]
-    selection: Selection
     # The number of records with each code, and each code's next index in `run_rows`.
     counters: NDArray[np.uint32]
     panel: NDArray[np.int16]
     run_sums: NDArray[np.int16]
     # By (panel, column, column of the panel): the sums of a difference times a feature.
     totals: NDArray[np.int64]
+    # By (panel, column of the panel): the sum of the feature.
+    column_sums: NDArray[np.int64]
 
 
 def allocate_workspace(program: RunProgram) -> Workspace:
     variable_count, code_count = program.max_squares.shape[:2]
-    column_count = int(program.variables["width"].sum())
+    column_count = 1 + int(program.variables["width"].sum())
     run_count = CHUNK_ROW_COUNT // RUN_LENGTH + code_count + 2
     return Workspace(
         np.zeros((variable_count, run_count * RUN_LENGTH), np.uint16),
         np.zeros((column_count, run_count), np.int16),
         np.zeros(variable_count, np.int64),
-        np.zeros(CHUNK_ROW_COUNT // 64, np.uint64),
-        allocate_selection(CHUNK_ROW_COUNT),
         np.zeros((2, code_count), np.uint32),
         allocate_aligned((CHUNK_ROW_COUNT + 1, PANEL_WIDTH), np.int16),
         allocate_aligned((run_count, PANEL_WIDTH), np.int16),
         allocate_aligned((len(program.segment_starts) - 1, column_count, PANEL_WIDTH), np.int64),
+        np.zeros(program.baselines.shape, np.int64),
     )
 
 
@@ -106,18 +104,25 @@ def _get_pointer(builder: Any, address: Any, offset: int, value_type: Any) -> An
 
 
 @intrinsic
-def _copy_segment(typing_context: Any, source_address: Any, target_address: Any, is_added: Any) -> Any:
+def _add_segment(typing_context: Any, source_address: Any, target_address: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
         segment_type = ir.VectorType(_INT16, SEGMENT_WIDTH)
-        source, target = (_get_pointer(builder, address, 0, segment_type) for address in arguments[:2])
-        values = builder.load(source, align=2)
-        with builder.if_else(arguments[2]) as (addition, replacement):
-            with addition:
-                builder.store(builder.add(values, builder.load(target, align=2)), target, align=2)
-            with replacement:
-                builder.store(values, target, align=2)
+        source, target = (_get_pointer(builder, address, 0, segment_type) for address in arguments)
+        builder.store(
+            builder.add(builder.load(source, align=2), builder.load(target, align=2)), target, align=2
+        )
 
-    return types.void(types.int64, types.int64, types.boolean), generate_code
+    return types.void(types.int64, types.int64), generate_code
+
+
+@intrinsic
+def _copy_row(typing_context: Any, source_address: Any, target_address: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        row_type = ir.VectorType(_INT16, PANEL_WIDTH)
+        source, target = (_get_pointer(builder, address, 0, row_type) for address in arguments)
+        builder.store(builder.load(source, align=2), target, align=2)
+
+    return types.void(types.int64, types.int64), generate_code
 
 
 @intrinsic
@@ -141,6 +146,26 @@ def _sum_run_pair(typing_context: Any, panel_address: Any, rows_address: Any, ou
         for first, second, offset in zip(run_sums[0], run_sums[1], offsets, strict=True):
             pairs = shuffle_lanes(builder, first, second, lanes)
             builder.store(pairs, _get_pointer(builder, output, 2 * offset, pairs.type), align=32)
+
+    return types.void(*[types.int64] * 3), generate_code
+
+
+@intrinsic
+def _add_column_sums(typing_context: Any, panel_address: Any, row_count: Any, sums_address: Any) -> Any:
+    """Add the panel's first rows to the int64 sums. Those of one chunk fit int32."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        row_type, sum_type, total_type = (
+            ir.VectorType(item, PANEL_WIDTH) for item in (_INT16, _INT32, _INT64)
+        )
+        slot = cgutils.alloca_once_value(builder, ir.Constant(sum_type, None))
+        with cgutils.for_range(builder, arguments[1]) as loop:
+            address = builder.add(arguments[0], builder.mul(loop.index, _INT64(2 * PANEL_WIDTH)))
+            values = builder.load(_get_pointer(builder, address, 0, row_type), align=32)
+            builder.store(builder.add(builder.load(slot), builder.sext(values, sum_type)), slot)
+        target = _get_pointer(builder, arguments[2], 0, total_type)
+        total = builder.sext(builder.load(slot), total_type)
+        builder.store(builder.add(builder.load(target, align=8), total), target, align=8)
 
     return types.void(*[types.int64] * 3), generate_code
 
@@ -185,48 +210,56 @@ _multiply_one_feature, _multiply_four_features = _create_run_multiplier(1), _cre
 
 @compile_kernel
 def add_block(
-    program: RunProgram, codes: NDArray[np.uint16], is_omitted: NDArray[np.bool_], workspace: Workspace
+    program: RunProgram,
+    sparse: SparseCodes,
+    row_count: int,
+    omitted_rows: NDArray[np.uint16],
+    workspace: Workspace,
 ) -> None:
-    """Add the records of `codes`, except those that `is_omitted` marks, to `workspace.totals`."""
-    program, codes, is_omitted, workspace = borrow_arrays((program, codes, is_omitted, workspace))
-    start = 0
-    while start < codes.shape[1]:
-        row_count = min(program.chunk_row_count, codes.shape[1] - start)
-        # With features within MAX_MAGNITUDE, 256 records always fit.
-        while not _sort_rows(program, codes, start, row_count, workspace):
-            row_count //= 2
+    """Add a block's records, except the ascending `omitted_rows`, to the sums of `workspace`."""
+    program, sparse, omitted_rows, workspace = borrow_arrays((program, sparse, omitted_rows, workspace))
+    start = omitted_start = 0
+    while start < row_count:
+        size = program.chunk_row_count
+        # With features within MAX_MAGNITUDE, one tile always fits.
+        while not _sort_rows(program, sparse, start, min(start + size, row_count), workspace):
+            size //= 2
+        stop, omitted_stop = min(start + size, row_count), omitted_start
+        while omitted_stop < len(omitted_rows) and omitted_rows[omitted_stop] < stop:
+            omitted_stop += 1
         for panel_index in range(len(workspace.totals)):
-            _fill_panel(program, codes, is_omitted, start, row_count, panel_index, workspace.panel)
-            _multiply_panel(program, panel_index, workspace)
-        start += row_count
+            _fill_panel(program, sparse, start, stop, panel_index, workspace.panel)
+            for row in omitted_rows[omitted_start:omitted_stop]:
+                for lane in range(PANEL_WIDTH):
+                    workspace.panel[row - start, lane] = 0
+            _multiply_panel(program, panel_index, stop - start, workspace)
+        start, omitted_start = stop, omitted_stop
 
 
 @compile_shared_subroutine
-def _sort_rows(
-    program: RunProgram, codes: NDArray[np.uint16], start: int, row_count: int, workspace: Workspace
-) -> bool:
-    """List each variable's runs. Return whether every sum of the chunk fits int32.
+def _sort_rows(program: RunProgram, sparse: SparseCodes, start: int, stop: int, workspace: Workspace) -> bool:
+    """List each variable's runs among the rows `start` to `stop`. Return whether all their sums fit int32.
 
     The partial sums may wrap. By the Cauchy-Schwarz inequality, a whole sum is at most the root of the
     largest sum of squared differences times the largest sum of squared features.
     """
-    counts, cursors, selected_rows = workspace.counters[0], workspace.counters[1], workspace.selection.rows
-    bitmap = workspace.bitmap[: (row_count + 63) // 64]
-    max_difference_sum = max_feature_sum = 0
+    counts, cursors = workspace.counters[0], workspace.counters[1]
+    max_difference_sum, max_feature_sum = 0, (stop - start) * FEATURE_UNIT**2
     for index in range(len(program.variables)):
         variable, run_rows = program.variables[index], workspace.run_rows[index]
-        column, width = codes[variable.code_row, start : start + row_count], variable.width
-        skipped_code = np.uint16(variable.skipped_code)
-        selected_count = np.uint64(find_other_codes(column, skipped_code, bitmap))
-        select_rows(bitmap.view(np.uint8), workspace.selection)
+        starts, width = sparse.starts[variable.code_row], variable.width
+        first_entry, stop_entry = starts[start // TILE_ROW_COUNT], starts[-(-stop // TILE_ROW_COUNT)]
+        rows, codes = sparse.rows[first_entry:stop_entry], sparse.codes[first_entry:stop_entry]
         for code in range(variable.code_count):
             counts[code] = 0
-        for position in range(selected_count):
-            counts[column[selected_rows[position]]] += 1
+        for entry in range(len(codes)):
+            counts[codes[entry]] += 1
         coefficients = workspace.coefficients[variable.first_column :].ravel()
         differences, max_squares = program.differences[variable.offset :], program.max_squares[index]
         run = difference_sum = 0
-        feature_sum = (row_count - np.int64(selected_count)) * max_squares[skipped_code % len(counts), 1]
+        feature_sum = 0
+        if variable.skipped_code != NO_CODE:
+            feature_sum = (stop - start - len(codes)) * max_squares[variable.skipped_code, 1]
         for code in range(variable.code_count):
             if counts[code]:
                 difference_sum += counts[code] * max_squares[code, 0]
@@ -243,46 +276,41 @@ def _sort_rows(
         workspace.run_pair_counts[index] = (run + 1) // 2
         max_difference_sum = max(max_difference_sum, difference_sum)
         max_feature_sum = max(max_feature_sum, feature_sum)
-        for position in range(selected_count):
-            selected_row = selected_rows[position]
-            cursor = cursors[column[selected_row]]
-            cursors[column[selected_row]], run_rows[cursor] = cursor + 1, selected_row
+        for entry in range(len(codes)):
+            code = codes[entry]
+            cursor = cursors[code]
+            cursors[code], run_rows[cursor] = cursor + 1, rows[entry] - start
     return float(max_difference_sum) * float(max_feature_sum) < (2.0**31 - 1) ** 2
 
 
 @compile_shared_subroutine
 def _fill_panel(
     program: RunProgram,
-    codes: NDArray[np.uint16],
-    is_omitted: NDArray[np.bool_],
+    sparse: SparseCodes,
     start: int,
-    row_count: int,
+    stop: int,
     panel_index: int,
     panel: NDArray[np.int16],
 ) -> None:
-    """A store may overrun its segment, and the next segment overwrites the excess."""
-    target, segments = np.int64(panel.ctypes.data), program.segments
-    for first_row in range(0, row_count, _FILL_ROW_COUNT):
-        rows = range(np.uint64(first_row), np.uint64(min(first_row + _FILL_ROW_COUNT, row_count)))
-        for row in rows:
-            for lane in range(LAST_SLOT, PANEL_WIDTH):
-                panel[row, lane] = 0
+    """Start each record with the baselines, and add its entries' differences. A tile stays in the cache."""
+    row_size, baselines = 2 * PANEL_WIDTH, np.int64(program.baselines[panel_index].ctypes.data)
+    origin, segments = np.int64(panel.ctypes.data) - start * row_size, program.segments
+    for tile in range(start // TILE_ROW_COUNT, -(-stop // TILE_ROW_COUNT)):
+        for row in range(tile * TILE_ROW_COUNT, (tile + 1) * TILE_ROW_COUNT):
+            _copy_row(baselines, origin + row * row_size)
         for segment in range(program.segment_starts[panel_index], program.segment_starts[panel_index + 1]):
-            column, lane = codes[segments[segment, 0], start:], segments[segment, 1]
+            starts, target = sparse.starts[segments[segment, 0]], origin + 2 * segments[segment, 1]
             lookup = np.int64(program.lookups[segment].ctypes.data)
-            for row in rows:
-                source = lookup + 2 * SEGMENT_WIDTH * np.int64(column[row])
-                _copy_segment(source, target + 2 * (np.int64(row) * PANEL_WIDTH + lane), lane == LAST_SLOT)
-        for row in rows:
-            if is_omitted[np.uint64(start) + row]:
-                for lane in range(PANEL_WIDTH):
-                    panel[row, lane] = 0
+            for entry in range(starts[tile], starts[tile + 1]):
+                source = lookup + 2 * SEGMENT_WIDTH * np.int64(sparse.codes[entry])
+                _add_segment(source, target + np.int64(sparse.rows[entry]) * row_size)
 
 
 @compile_shared_subroutine
-def _multiply_panel(program: RunProgram, panel_index: int, workspace: Workspace) -> None:
-    """Add the panel's products with each variable that has a column in it or after it."""
+def _multiply_panel(program: RunProgram, panel_index: int, row_count: int, workspace: Workspace) -> None:
+    """Add the panel's column sums, and its products with each variable with a column in it or after it."""
     panel, run_sums = np.int64(workspace.panel.ctypes.data), np.int64(workspace.run_sums.ctypes.data)
+    _add_column_sums(panel, row_count, np.int64(workspace.column_sums[panel_index].ctypes.data))
     for index in range(len(program.variables)):
         first, width = program.variables[index].first_column, program.variables[index].width
         if first + width <= panel_index * PANEL_WIDTH:

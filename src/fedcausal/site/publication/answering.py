@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 
+from fedcausal.ingest.packed import PackedBlock, read_packed_block
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.privacy.keys import SiteKeys
@@ -62,12 +63,19 @@ class ApprovedTable:
         self._on_read = on_read
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
+        self._check_read(variable_names)
+        return self._table.read_block(block_index, variable_names)
+
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        self._check_read(variable_names)
+        return read_packed_block(self._table, block_index, variable_names)
+
+    def _check_read(self, variable_names: Sequence[str]) -> None:
         if not self._approved_names.issuperset(variable_names):
             raise InputError(
                 f"variables {sorted(set(variable_names) - self._approved_names)} are not approved"
             )
         self._on_read()
-        return self._table.read_block(block_index, variable_names)
 
 
 @dataclass(frozen=True)
