@@ -120,7 +120,6 @@ def main():
         tempfile.TemporaryDirectory() as directory_name,
         create_local_cluster(open_study(options.study), 1, None, thread_count=options.cores) as cluster,
         cluster,
-        cluster.compile_kernels(),
         LocalSearch(cluster) as search,
     ):
         results, credential = Path(directory_name, "results"), cluster.read_credential()

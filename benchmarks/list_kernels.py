@@ -20,9 +20,9 @@ from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.validation.totals import check_totals
 from fedcausal.numerics.kernel_list import LIST_PATH, decode_type, encode_type
+from fedcausal.numerics.precompilation import disable_precompilation
 from fedcausal.queries.family.sample import sample_records
 from fedcausal.simulation.reference import PooledSites, run_reference
-from fedcausal.simulation.warm_up import compile_search
 from fedcausal.web.report import render_report
 
 
@@ -39,7 +39,6 @@ def run_searches(directory):
     result = run_reference(PooledSites(registry.dictionary, tables, seed=1))
     render_report(result.graph, result.inspector.roster, result.inspector)
     run_warm_up_search()
-    compile_search()
 
 
 def list_compiled_kernels():
@@ -57,6 +56,7 @@ def list_compiled_kernels():
 
 
 def main():
+    disable_precompilation()
     with tempfile.TemporaryDirectory() as directory:
         numba.config.CACHE_DIR = directory
         run_searches(Path(directory))

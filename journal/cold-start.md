@@ -29,3 +29,19 @@ The server loads no kernel, because on a first run every site would wait for all
 The first `demo` then took 34 s on the same 5 busy cores, which it keeps occupied (one run each). More cores cannot bring it under the slowest kernel, `_apply_rules`, which takes 12 to 18 s.
 
 A deployed site compiles the listed kernels of its passes once it has an approved cohort, after the summaries and between batches. A first search no longer waits 6 s for them.
+
+## Every process, not only `run`
+
+Only `run` and `demo` compiled in a pool. At full size a first `verify` took 73 s, and a replica compiled the order sampler inside its first plan. Five sites on one machine waited for each other's locks
+while one of them compiled: their summaries took 33.5 s at 66% of 4 cores, against 18 to 20 s with a warm cache. That was the unexplained idle half of the summaries.
+
+The listed kernels take 83 CPU seconds on a Zen 5: 64 for the coordinator's and 19 for a site's. The slowest takes 8.4 s.
+
+| Option | Verdict |
+|---|---|
+| Compile in a hook of the wheel's build | Not built. A regulator installs the wheel that the cluster made of its own files, on another CPU, so `verify` would gain nothing |
+| A pool in each command that needs kernels | It costs about 3 CPU seconds at every warm start, as it did in `run`, and each new command would need it |
+| **Start a pool at the first cache miss** (`numerics/precompilation.py`) | A warm start pays nothing. One pool runs for each cache and group, and it ends with the process that started it |
+
+So `site snapshot` compiles a site's later passes, and a replica's idle worker compiles the whole search when the replica starts. The warm-up process of `run` is gone.
+A first `verify` of a study of 40 variables took 23 s instead of 88 s, and a second one 4.3 and 4.6 s (one run each, on 32 cores with a load of 40).

@@ -315,7 +315,6 @@ def _run_study(
         )
         cluster.fork_server = fork_server
         stack.enter_context(cluster)
-        stack.enter_context(cluster.compile_kernels())
         display, search = stack.enter_context(ProgressDisplay()), stack.enter_context(LocalSearch(cluster))
         faults = (
             contextlib.nullcontext()

@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
@@ -71,11 +71,12 @@ def create_entry_directory(path: Path, kernel_name: str, source_hash: str, varia
 
 
 @contextmanager
-def open_entry(directory: Path) -> Iterator[None]:
+def open_entry(directory: Path, on_miss: Callable[[], None]) -> Iterator[None]:
     """Within the context, numba finds intact files in `directory`, or none and no other process compiles."""
     if _is_intact(directory):
         yield
         return
+    on_miss()
     with _hold_lock(directory / "lock"):
         if not _is_intact(directory):
             for path in _list_files(directory):

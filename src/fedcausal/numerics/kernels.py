@@ -11,6 +11,7 @@ import numba
 from numba.core.compiler_lock import global_compiler_lock
 
 from fedcausal.numerics.kernel_cache import create_entry_directory, hash_sources, open_entry
+from fedcausal.numerics.precompilation import start_precompilation
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
 
 # The instruction sets that numba compiles for, such as "+avx2,-avx512bw".
@@ -32,6 +33,7 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
         path, compile_with_numba = Path(inspect.getfile(function)).absolute(), kernel.compile
         # Hashed on import, because an upgrade may replace the files before the kernel's first call.
         source_hash = hash_sources(path, function.__module__)
+        kernel_name = f"{function.__module__}:{function.__name__}"
 
         # The cycle collector would take a quarter of the compiler's time.
         @global_compiler_lock
@@ -43,7 +45,7 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
             directory = create_entry_directory(path, function.__name__, source_hash, variant)
             if directory is None:
                 return compile_with_numba(signature)
-            with open_entry(directory):
+            with open_entry(directory, lambda: start_precompilation(kernel_name)):
                 try:
                     _enable_caching(kernel, directory)
                     return compile_with_numba(signature)

@@ -92,17 +92,6 @@ class LocalCluster:
         return [*self.replicas.values(), *self.sites.values()]
 
     @contextlib.contextmanager
-    def compile_kernels(self) -> Iterator[None]:
-        """Compile the kernels in further processes, ahead of the nodes' first use of them."""
-        arguments = ["fedcausal.simulation.warm_up"]
-        node = Node("warm-up", self.directory, arguments, self.directory / "logs" / "warm-up.log")
-        try:
-            node.start()
-            yield
-        finally:
-            node.kill()
-
-    @contextlib.contextmanager
     def discard_sites(self) -> Iterator[None]:
         """Kill the sites and remove their directories, in the background until the context ends."""
 

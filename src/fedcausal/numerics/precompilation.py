@@ -1,0 +1,95 @@
+"""Compiles the listed kernels on all cores, once a process finds that one of them is not in the cache.
+
+numba compiles one kernel at a time in a process, and only at its first call. See journal/cold-start.md.
+"""
+
+import fcntl
+import os
+import subprocess
+import sys
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import numba
+
+from fedcausal.numerics.kernel_cache import create_entry_directory
+from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
+from fedcausal.runtime.cores import count_usable_cores
+from fedcausal.runtime.forked_processes import ForkedMap
+
+_SITE_PREFIXES = ("fedcausal.ingest.", "fedcausal.privacy.", "fedcausal.queries.")
+_SHARED_PREFIX = "fedcausal.numerics."
+# The slowest kernel takes about a tenth of the whole time.
+_MAX_PROCESS_COUNT = 12
+# The groups for which this process starts no further compiler.
+_started_groups: set[str] = set()
+
+
+def start_precompilation(kernel_name: str) -> None:
+    """If `kernel_name` is listed, compile its group in a process that ends no later than this one.
+
+    The processes that share a cache run one compiler for each group. If it fails, each kernel is compiled at
+    its first call.
+    """
+    group = _find_group(kernel_name)
+    # Both groups use the kernels of `numerics`, and a site needs none of the coordinator's other kernels.
+    if (
+        group in _started_groups
+        or kernel_name.startswith(_SHARED_PREFIX)
+        or not read_kernel_list(kernel_name)
+    ):
+        return
+    _started_groups.add(group)
+    if (directory := create_entry_directory(Path(__file__), group, "compiler", "")) is None:
+        return
+    # OSError means that another compiler has the lock, or that the machine is out of processes.
+    with suppress(OSError), (directory / "lock").open("ab") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, group],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            pass_fds=[lock_file.fileno()],
+            env=os.environ | {"NUMBA_CACHE_DIR": numba.config.CACHE_DIR},
+            # A pause of this process's group must not leave the compiler holding the kernels' locks.
+            start_new_session=True,
+        )
+        threading.Thread(target=_reap_process, args=(process,), daemon=True).start()
+
+
+def disable_precompilation() -> None:
+    """Make this process compile each missing kernel itself."""
+    _started_groups.update(("site", "coordinator"))
+
+
+def _find_group(kernel_name: str) -> str:
+    return "site" if kernel_name.startswith(_SITE_PREFIXES) else "coordinator"
+
+
+def _reap_process(process: "subprocess.Popen[bytes]") -> None:
+    with process:
+        process.wait()
+
+
+def _exit_with_parent() -> None:
+    os.read(sys.stdin.fileno(), 1)
+    os._exit(0)
+
+
+def _compile_group(group: str) -> None:
+    threading.Thread(target=_exit_with_parent, daemon=True).start()
+    kernels = [kernel for kernel in read_kernel_list("fedcausal.") if _find_group(kernel.name) == group]
+    # The forked processes share the cost of numba's initialization, which the quickest kernel causes.
+    compile_listed_kernel(kernels.pop())
+    with ForkedMap(
+        compile_listed_kernel, kernels, min(count_usable_cores(), _MAX_PROCESS_COUNT)
+    ) as compilers:
+        compilers.collect_results()
+
+
+if __name__ == "__main__":
+    # The compiler holds its group's lock, so its own cache misses start no further one.
+    _compile_group(sys.argv[1])
+    os._exit(0)
