@@ -187,7 +187,7 @@ def test_graph_and_tests_depend_on_the_answers_alone():
 
     assert encode_graph(first.graph) == encode_graph(second.graph)
     assert first.evidence.tester.run_tests(keys) == second.evidence.tester.run_tests(keys[::-1])[::-1]
-    assert decide_skeleton(first.evidence, ALL_CHECKS[::-1]).statuses == first.skeleton.statuses
+    assert (decide_skeleton(first.evidence, ALL_CHECKS[::-1]).statuses == first.skeleton.statuses).all()
 
 
 def test_collider_and_the_tail_that_follows_from_it_are_marked():

@@ -77,7 +77,7 @@ def calibrate_support(
 
 def check_support(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """The dependence is so close to its threshold that too many replicates lose it."""
-    pairs = [pair for pair, test in evidence.tests.items() if test.verdict == Verdict.DEPENDENT]
+    pairs = list(evidence.tests.dependent_tests)
     for pair, support in zip(pairs, measure_support(evidence, pairs), strict=True):
         if support.total < MIN_SUPPORT and not find_separating_challenge(evidence, pair):
             yield Finding(pair, UnresolvedReason.SUPPORT, (evidence.tests[pair].key,))

@@ -25,8 +25,9 @@ def check_common_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     sizes = np.abs(matrix[np.ix_(starts[:-1], starts[:-1])])
     is_close = sizes > _MIN_CORRELATION
     is_close[list(summary.inputs)] = is_close[:, list(summary.inputs)] = False
-    for (x, y), test in evidence.tests.items():
-        if is_close[x, y] and test.verdict == Verdict.INDEPENDENT:
+    columns = evidence.test_columns
+    for (x, y), test in evidence.tests.select_tests(is_close[columns.x, columns.y]).items():
+        if test.verdict == Verdict.INDEPENDENT:
             members = [item for item in sorted(test.key.given) if is_close[item, x] and is_close[item, y]]
             members.sort(key=lambda item: -sizes[item, x] * sizes[item, y])
             for a, b in combinations(members[:_MAX_MEMBER_COUNT], 2):

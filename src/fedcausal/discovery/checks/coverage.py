@@ -28,11 +28,7 @@ def check_remote_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 def check_unadjusted_tests(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """The pair is independent given the empty set. A wrong order explains that as well as a cancellation."""
     # No moment test has the learned shapes.
-    edges = [
-        test
-        for test in evidence.tests.values()
-        if test.verdict == Verdict.DEPENDENT and not test.is_learned_shape
-    ]
+    edges = [test for test in evidence.tests.dependent_tests.values() if not test.is_learned_shape]
     for test in evidence.tester.run_tests([TestKey(*edge.key.pair, frozenset()) for edge in edges]):
         if test.verdict == Verdict.INDEPENDENT and not find_separating_challenge(evidence, test.key.pair):
             yield Finding(test.key.pair, UnresolvedReason.UNADJUSTED, (test.key,))
@@ -53,8 +49,8 @@ def check_unobserved_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]
     is_active[list(evidence.summary.inputs)] = False
     is_unobserved = ~is_observed & is_active[:, None]
     excluded_sets = [{variable, *np.flatnonzero(row).tolist()} for variable, row in enumerate(is_unobserved)]
-    for pair, test in evidence.tests.items() if (is_unobserved & is_active).any() else ():
-        if test.verdict == Verdict.DEPENDENT and not find_separating_challenge(evidence, pair):
+    for pair, test in evidence.tests.dependent_tests.items() if (is_unobserved & is_active).any() else ():
+        if not find_separating_challenge(evidence, pair):
             for variable in islice(_list_obstacles(evidence, test, is_unobserved, excluded_sets), 1):
                 yield Finding(pair, UnresolvedReason.LOST_SITES, (test.key,), variable)
 

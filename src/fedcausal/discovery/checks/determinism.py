@@ -31,9 +31,7 @@ def check_determined_ends(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """
     summary, is_excluded = evidence.summary, evidence.neighbourhoods.is_excluded
     is_close, keys = _compute_shared_variances(summary) > _MIN_FIXING_VARIANCE, []
-    for (x, y), test in evidence.tests.items():
-        if test.verdict != Verdict.DEPENDENT:
-            continue
+    for (x, y), test in evidence.tests.dependent_tests.items():
         is_candidate = (is_close[x] | is_close[y]) & ~(is_excluded[:, x] & is_excluded[:, y])
         variables = test.key.given | {x, y}
         for rival in sorted(set(np.flatnonzero(is_candidate).tolist()) - variables):
@@ -71,8 +69,8 @@ def check_dominant_conditioners(evidence: Evidence) -> Iterator[Finding[TestKey]
     if evidence.tester.has_tables:
         return
     variables, shared_variances = summary.dictionary.variables, _compute_shared_variances(summary)
-    for (x, y), test in evidence.tests.items():
-        if test.verdict != Verdict.DEPENDENT or not all(map(summary.is_categorical, (x, y))):
+    for (x, y), test in evidence.tests.dependent_tests.items():
+        if not all(map(summary.is_categorical, (x, y))):
             continue
         dominant_conditioners = [
             item

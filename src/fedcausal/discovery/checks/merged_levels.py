@@ -8,7 +8,6 @@ from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family.verdicts import TestKey
-from fedcausal.protocol.tester import Verdict
 
 # A merged level may move a continuous variable by this many residual deviations, and a discrete one by less.
 _CONTINUOUS_SHIFT, _DISCRETE_SHIFT = 3.0, 1.5
@@ -26,9 +25,7 @@ def check_merged_levels(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     is_discrete = np.array([item.is_discrete for item in summary.dictionary.variables])
     shares = np.minimum([item.omitted_share for item in summary.bases], _MAX_MERGED_SHARE) * is_discrete
     shifts = np.where(is_discrete, _DISCRETE_SHIFT, _CONTINUOUS_SHIFT)
-    for (x, y), test in evidence.tests.items() if shares.any() else ():
-        if test.verdict != Verdict.DEPENDENT:
-            continue
+    for (x, y), test in evidence.tests.dependent_tests.items() if shares.any() else ():
         own_shares = shares * (is_linked[x] & is_linked[y] & ~is_excluded[:, x] & ~is_excluded[:, y])
         variable = int(own_shares.argmax())
         x_variance, y_variance = (own_shares[variable] * shifts[[x, y]] ** 2).tolist()

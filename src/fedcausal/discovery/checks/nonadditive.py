@@ -53,15 +53,13 @@ def check_higher_products(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     Such a term leaves a small dependence on any variable, and a larger one on those that the causes predict.
     """
     variables = evidence.summary.dictionary.variables
-    for y, deviation in evidence.omitted_terms.product_deviations.items():
-        for x in evidence.order[: evidence.order.index(y)] if deviation else ():
-            test = evidence.tests[x, y]
+    for (x, y), test in evidence.tests.dependent_tests.items():
+        if deviation := evidence.omitted_terms.product_deviations.get(y):
             given = sorted(test.key.given)
             is_table = len(given) > 1 and all(variables[item].is_discrete for item in (x, y, *given))
             share = _HIGHER_PRODUCT_SHARE + _PREDICTED_SHARE_RATIO * (1 - evidence.residual_variances[y, x])
             if (
-                test.verdict == Verdict.DEPENDENT
-                and is_table
+                is_table
                 and not evidence.tester.is_table_test(test.key)
                 and abs(test.effect) < share * deviation
                 and not find_separating_challenge(evidence, (x, y))
@@ -75,8 +73,8 @@ def check_untabulated_tests(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     An additive test omits the conditioners' interactions. And if no sampled graph has the edge, the moments
     cannot propose the set without the common effect that may cause it.
     """
-    for pair, test in evidence.tests.items() if evidence.tester.has_tables else ():
-        if test.verdict != Verdict.DEPENDENT or len(test.key.given) < 3:
+    for pair, test in evidence.tests.dependent_tests.items() if evidence.tester.has_tables else ():
+        if len(test.key.given) < 3:
             continue
         limit = _MAX_ADDITIVE_BIAS
         if evidence.tester.is_table_test(test.key):

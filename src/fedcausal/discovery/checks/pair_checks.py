@@ -33,7 +33,9 @@ _MIN_EDGE_SHARE, _OVERRULING_Z = 0.7, 8.0
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """`max_depth` cut a set that could separate the pair."""
-    for pair, test in evidence.tests.items():
+    truncated = evidence.tests.select_tests(evidence.tests.table.fields["is_truncated"])
+    for pair in dict.fromkeys([*truncated, *evidence.open_challenges]):
+        test = evidence.tests[pair]
         tests = [item.key for item in (test, *evidence.open_challenges.get(pair, ())) if item.is_truncated]
         if tests and not find_separating_challenge(evidence, pair):
             yield Finding(pair, UnresolvedReason.DEPTH, tuple(tests))
@@ -41,10 +43,8 @@ def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 def check_verdicts(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """The test given the parents shows neither a dependence nor its absence."""
-    for pair, test in evidence.tests.items():
-        if test.verdict in (Verdict.INCONCLUSIVE, Verdict.UNTESTABLE) and not find_separating_challenge(
-            evidence, pair
-        ):
+    for pair, test in evidence.tests.select_verdicts(Verdict.INCONCLUSIVE, Verdict.UNTESTABLE).items():
+        if not find_separating_challenge(evidence, pair):
             yield Finding(pair, UnresolvedReason.INCONCLUSIVE, (test.key,))
 
 

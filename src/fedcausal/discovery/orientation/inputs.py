@@ -1,6 +1,7 @@
 """What the orientation reads: each pair's unconditional test, and the skeleton by dictionary index."""
 
 from collections.abc import Sequence
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,10 +9,17 @@ from numpy.typing import NDArray
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.orientation.triples import Adjacencies
 from fedcausal.discovery.sets import SiteCoverage
-from fedcausal.discovery.skeleton.state import PairTests, Problem, Steps, create_outcomes, request_tests
+from fedcausal.discovery.skeleton.state import (
+    PairTests,
+    Problem,
+    Steps,
+    create_outcomes,
+    order_pairs,
+    request_tests,
+)
 from fedcausal.discovery.skeleton.statuses import Skeleton
 from fedcausal.discovery.validation import get_max_depth, select_variables
-from fedcausal.graph.bitsets import count_words, pack_words
+from fedcausal.graph.bitsets import count_words
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Test
 from fedcausal.protocol.dictionary import Dictionary
@@ -58,27 +66,24 @@ def convert_skeleton(
     is_selected = np.isin(np.arange(size), problem.variables)
     is_required = problem.knowledge.is_required & np.outer(is_selected, is_selected)
     is_edge, is_dependent, is_adjacent = (is_required.copy() for _ in range(3))
-    separations, is_given = PairTests(problem), np.zeros((size, size), np.bool_)
+    separations = PairTests(problem)
     positions = np.zeros((len(skeleton.positions) if skeleton else 1, size), np.int16)
     if skeleton:
         positions[:, indices] = skeleton.positions
-        by_child: dict[int, list[int]] = {}
-        for (x, y), status in skeleton.statuses.items():
+        for x, y in skeleton.list_pairs("adjacent", "unresolved"):
             cell = variables[x], variables[y]
-            if status == "separated":
-                by_child.setdefault(y, []).append(x)
-            elif status != "never_observed":
-                is_edge[cell], is_adjacent[cell] = True, status == "adjacent"
-                is_dependent[cell] = status == "adjacent" or _is_significant(skeleton.tests[x, y])
-                # The facts come from moment tests.
-                is_dependent[cell] &= (x, y) not in skeleton.confounded_pairs
-        for y, others in by_child.items():
-            is_given[:] = False
-            for x in others:
-                is_given[variables[x], indices[list(skeleton.tests[x, y].key.given)]] = True
-            ends = indices[others]
-            cells = np.minimum(ends, variables[y]), np.maximum(ends, variables[y])
-            separations.is_set[cells], separations.sets[cells] = True, pack_words(is_given[ends])
+            is_edge[cell], is_adjacent[cell] = True, skeleton.statuses[x, y] == "adjacent"
+            is_dependent[cell] = is_adjacent[cell] or _is_significant(skeleton.tests[x, y])
+            # The facts come from moment tests.
+            is_dependent[cell] &= (x, y) not in skeleton.confounded_pairs
+        table = skeleton.separations
+        sets, set_indices = table.index_sets()
+        members = indices[np.fromiter(chain.from_iterable(sets), np.int64)]
+        words = np.zeros((len(sets), problem.word_count), np.uint64)
+        owners = np.arange(len(sets)).repeat(np.fromiter(map(len, sets), np.int64))
+        np.bitwise_or.at(words, (owners, members // 64), np.uint64(1) << (members % 64).astype(np.uint64))
+        cells = order_pairs(indices[table.fields["x"]], indices[table.fields["y"]])
+        separations.is_set[cells], separations.sets[cells] = True, words.take(set_indices, axis=0)
     is_edge, is_dependent, is_adjacent = (item | item.T for item in (is_edge, is_dependent, is_adjacent))
     return Adjacencies(is_edge, is_dependent, is_adjacent, separations), positions
 

@@ -21,7 +21,7 @@ def report_graph(
     names: Sequence[str], problem: Problem, marks: Marks, pairs: PairReporter | None, counter: TestCounter
 ) -> SearchResult:
     """`pairs` is None if fewer than two variables of the search have data."""
-    tested_edges, separations = (pairs.list_edges(), pairs.list_separations()) if pairs else ({}, {})
+    tested_edges, separations = (pairs.list_edges(), pairs.list_separations()) if pairs else ({}, ())
     reporter, edges, weakest_tests = MarkReporter(names, problem, marks), [], []
     for x, y in np.transpose(list_pairs(marks.adjacencies.is_edge)).tolist():
         # The knowledge can require an edge of a variable without data.
@@ -43,17 +43,16 @@ def report_graph(
         edges.append(replace(reporter.add_marks(edge, x, y), **counts))
         weakest_tests.append(key)
     is_selected = np.isin(np.arange(len(names)), problem.variables)
-    absent_pairs = np.transpose(list_pairs(np.outer(is_selected, is_selected) & ~marks.adjacencies.is_edge))
+    is_reported = marks.adjacencies.is_edge | marks.adjacencies.separations.is_set
+    absent_pairs = np.transpose(list_pairs(np.outer(is_selected, is_selected) & ~is_reported))
     conflicts, unlisted_count = reporter.list_conflicts()
     return SearchResult(
         variables=tuple(names[index] for index in problem.variables),
         latent_variables=tuple(names[index] for index in _list_latent_variables(problem)),
         edges=tuple(edges),
         weakest_tests=tuple(weakest_tests),
-        separated=tuple(separations.values()),
-        never_observed=tuple(
-            (names[x], names[y]) for x, y in absent_pairs.tolist() if (x, y) not in separations
-        ),
+        separated=separations,
+        never_observed=tuple((names[x], names[y]) for x, y in absent_pairs.tolist()),
         test_count=counter.test_count,
         conflicts=(*(pairs.list_overruled_tests() if pairs else ()), *conflicts),
         notes=tuple(

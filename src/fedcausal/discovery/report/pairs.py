@@ -1,15 +1,18 @@
 """The published record of each pair of a skeleton, without marks."""
 
 from collections.abc import Iterator, Sequence
+from itertools import repeat
 
 import numpy as np
 
 from fedcausal.discovery.checks.finding import UnresolvedReason
 from fedcausal.discovery.report.reasons import describe_finding
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.state import order_pairs
 from fedcausal.discovery.skeleton.statuses import Skeleton
 from fedcausal.discovery.support import Support, calibrate_support, is_biased, measure_support
 from fedcausal.independence.family import verdicts
+from fedcausal.independence.family.columns import NO_REGRESSION
 from fedcausal.independence.family.verdicts import Pair
 from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.independence.verdicts import VerdictRule
@@ -18,7 +21,7 @@ from fedcausal.protocol.tester import Verdict
 
 
 class PairReporter:
-    """Each result is keyed by the dictionary indices x < y of its pair."""
+    """Each result is sorted by the dictionary indices x < y of its pair."""
 
     def __init__(
         self, names: Sequence[str], evidence: Evidence, skeleton: Skeleton, rule: VerdictRule
@@ -30,7 +33,7 @@ class PairReporter:
 
     def list_edges(self) -> dict[Pair, tuple[Edge, TestKey | None]]:
         """Return each edge with circles, and the key of its deciding test if that test could be run."""
-        pairs = self._list_pairs("adjacent", "unresolved")
+        pairs = self.skeleton.list_pairs("adjacent", "unresolved")
         edges = {}
         for pair, support in zip(pairs, measure_support(self._evidence, pairs), strict=True):
             key = self.name_key(self.skeleton.tests[pair].key)
@@ -38,24 +41,34 @@ class PairReporter:
             edges[self._convert_pair(pair)] = self._create_edge(pair, support), key if is_tested else None
         return edges
 
-    def list_separations(self) -> dict[Pair, Separation]:
-        pairs = self._list_pairs("separated")
-        tests = [self.skeleton.tests[pair] for pair in pairs]
-        is_borderline = np.zeros(len(pairs), np.bool_)
-        for rows, batch in self._evidence.tester.split_by_method([test.key for test in tests]):
+    def list_separations(self) -> tuple[Separation, ...]:
+        table, names = self.skeleton.separations, np.array(self._names, np.object_)
+        fields, is_borderline = table.fields, np.zeros(len(table.fields), np.bool_)
+        for rows, batch in self._evidence.tester.split_by_method(table):
             is_borderline[rows] = self._rule.find_borderline(self._rule.get_records(batch))
-        bounds = np.array([self.skeleton.bounds[pair] for pair in pairs], np.float32).tolist()
-        separations = {}
-        for pair, test, bound, flag in zip(pairs, tests, bounds, is_borderline.tolist(), strict=True):
-            key = self.name_key(test.key)
-            separations[self._convert_pair(pair)] = Separation(
-                key.x, key.y, key.given, (), key.method, key.regression, bound, test.is_site_specific, flag
+        sets, set_indices = table.index_sets()
+        is_moment = fields["regression"] == NO_REGRESSION
+        x, y = order_pairs(fields["x"], fields["y"])
+        # A separating test can have its pair in either direction, and `bounds` is 0 in the other.
+        bounds = (self.skeleton.bounds[x, y] + self.skeleton.bounds[y, x]).astype(np.float32)
+        return tuple(
+            map(
+                Separation,
+                names[x].tolist(),
+                names[y].tolist(),
+                map(list(map(self._name_set, sets)).__getitem__, set_indices.tolist()),
+                repeat(()),
+                np.array(["family", "moment"], np.object_).take(is_moment).tolist(),
+                np.where(is_moment, None, fields["regression"]).tolist(),  # type: ignore[call-overload]
+                bounds.tolist(),
+                fields["is_site_specific"].tolist(),
+                is_borderline.tolist(),
             )
-        return separations
+        )
 
     def list_overruled_tests(self) -> Iterator[Conflict]:
         knowledge = self._evidence.knowledge
-        for pair in self._list_pairs("adjacent"):
+        for pair in self.skeleton.list_pairs("adjacent"):
             test = self.skeleton.tests[pair]
             if (
                 knowledge.is_required[pair]
@@ -73,20 +86,14 @@ class PairReporter:
         return sum(items[0].code == UnresolvedReason.DEPTH for items in self.skeleton.findings.values())
 
     def name_key(self, key: verdicts.TestKey) -> TestKey:
-        if key.given not in self._given_names:
-            self._given_names[key.given] = tuple(self._names[item] for item in sorted(key.given))
         x, y = (key.x, key.y) if key.x < key.y else (key.y, key.x)
         method: MethodName = "moment" if key.regression is None else "family"
-        return TestKey(
-            self._names[x], self._names[y], self._given_names[key.given], (), method, key.regression
-        )
+        return TestKey(self._names[x], self._names[y], self._name_set(key.given), (), method, key.regression)
 
-    def _list_pairs(self, *statuses: str) -> list[Pair]:
-        pairs, size = (
-            (pair for pair, item in self.skeleton.statuses.items() if item in statuses),
-            len(self._names),
-        )
-        return sorted(pairs, key=lambda pair: min(pair[0] * size + pair[1], pair[1] * size + pair[0]))
+    def _name_set(self, given: frozenset[int]) -> tuple[str, ...]:
+        if given not in self._given_names:
+            self._given_names[given] = tuple(self._names[item] for item in sorted(given))
+        return self._given_names[given]
 
     def _convert_pair(self, pair: Pair) -> Pair:
         x, y = self._indices[pair[0]], self._indices[pair[1]]

@@ -1,45 +1,59 @@
 """Widens a separation's bound from the effect given its set to the effect given the true causes."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.verdicts import Pair, Test, TestKey
+from fedcausal.independence.family.columns import TestTable
+from fedcausal.independence.family.verdicts import TestKey
+from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.surrogate import measure_shape_effect
 from fedcausal.protocol.tester import Verdict
 
 
-def compute_bounds(evidence: Evidence, separations: Mapping[Pair, Test]) -> dict[Pair, float]:
-    """Return a bound on the direct effect of each pair of `separations`, which has its separating test."""
-    hidden_effects, deviations = (
-        evidence.hidden_effects.tolist(),
-        np.sqrt(evidence.residual_variances).tolist(),
+def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Floats:
+    """Return a bound on the direct effect of each pair at `rows`, whose separating tests are in `table`.
+
+    `table` has the pairs of `evidence.tests`.
+    """
+    summary, separations = evidence.summary, table.select_rows(rows)
+    columns, first = separations.columns, evidence.parent_tests.table.columns
+    x, y = evidence.test_columns.x[rows], evidence.test_columns.y[rows]
+    bounds = np.maximum(
+        columns.uppers + np.maximum(evidence.hidden_effects[y, x] - columns.effects, 0),
+        (first.uppers * (first.verdicts != Verdict.UNTESTABLE))[rows],
     )
-    undetected_effects = np.maximum(
-        evidence.summary.undetected_effects, evidence.summary.undetected_effects.T
-    ).tolist()
-    shaped = set(filter(evidence.summary.has_shapes, evidence.order))
-    summary, bounds, reversed_keys = evidence.summary, dict[Pair, float](), list[TestKey]()
-    for (x, y), test in separations.items():
-        if summary.is_fixed(y, test.key.given):
+    variables = range(len(evidence.order))
+    has_shapes, is_derived = (
+        np.array(list(map(summary.has_shapes, variables))),
+        np.isin(variables, list(summary.inputs)),
+    )
+
+    def list_keys(is_selected: NDArray[np.bool_]) -> Iterator[tuple[int, int, int, frozenset[int]]]:
+        """Yield the index in `rows`, the pair and the set."""
+        [indices] = is_selected.nonzero()
+        sets = map(table.sets.__getitem__, separations.fields["set_index"][indices].tolist())
+        return zip(indices.tolist(), x[indices].tolist(), y[indices].tolist(), sets, strict=True)
+
+    for index, earlier, later, given in list_keys(has_shapes[x] | has_shapes[y]):
+        effect, error = measure_shape_effect(summary, earlier, later, given)
+        # No profile measures the annual harmonics of a long date, so their error is 1.
+        bounds[index] = max(bounds[index], effect + parameters.INDEPENDENT_Z * error * (error < 1))
+    # Conditioners that predict x shrink the partial correlation of its edge.
+    bounds /= np.sqrt(evidence.residual_variances[y, x])
+    undetected_effects = np.maximum(summary.undetected_effects[x, y], summary.undetected_effects[y, x])
+    bounds, reversed_keys = np.minimum(np.maximum(bounds, undetected_effects), 1.0), dict[int, TestKey]()
+    for index, earlier, derived, given in list_keys(is_derived[y]):
+        if summary.is_fixed(derived, given):
             # The inputs separate the pair without any measurement, which says nothing if `y` causes `x`.
-            bounds[x, y] = 0.0
-            if not evidence.knowledge.must_precede[x, y]:
-                reversed_keys.append(TestKey(y, x, evidence.parents[x] - {summary.main_inputs[y]}))
-            continue
-        first = evidence.parent_tests[x, y]
-        bound = max(
-            test.upper + max(hidden_effects[y][x] - abs(test.effect), 0),
-            first.upper if first.verdict != Verdict.UNTESTABLE else 0,
-        )
-        if x in shaped or y in shaped:
-            effect, error = measure_shape_effect(summary, x, y, test.key.given)
-            # No profile measures the annual harmonics of a long date, so their error is 1.
-            bound = max(bound, effect + parameters.INDEPENDENT_Z * error * (error < 1))
-        # Conditioners that predict x shrink the partial correlation of its edge.
-        bounds[x, y] = min(max(float(bound / deviations[y][x]), undetected_effects[x][y]), 1.0)
-    for key, test in zip(reversed_keys, evidence.tester.run_tests(reversed_keys), strict=True):
-        bounds[key.y, key.x] = test.upper
-    return bounds
+            bounds[index] = 0.0
+            if not evidence.knowledge.must_precede[earlier, derived]:
+                causes = evidence.parents[earlier] - {summary.main_inputs[derived]}
+                reversed_keys[index] = TestKey(derived, earlier, causes)
+    bounds[list(reversed_keys)] = [
+        test.upper for test in evidence.tester.run_tests(list(reversed_keys.values()))
+    ]
+    return np.asarray(bounds)

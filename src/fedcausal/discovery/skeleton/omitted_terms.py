@@ -9,16 +9,19 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache
+from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.columns import NO_REGRESSION, TestTable, stack_tests
 from fedcausal.independence.family.terms import Term
 from fedcausal.independence.family.tester import Tester
-from fedcausal.independence.family.verdicts import Test, compute_notable_effect
+from fedcausal.independence.family.verdicts import Test, compute_notable_effects
 from fedcausal.independence.moment.bases import TESTED_DEGREE
 from fedcausal.independence.moment.covariances import Floats, Indices
-from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.compilation import compile_short_kernel, compile_subroutine
 from fedcausal.numerics.linear_algebra import solve_stacks
 from fedcausal.protocol.tester import Verdict
 
@@ -87,9 +90,10 @@ class OmittedTerms:
                 ):
                     loadings[row] += math.copysign(_UNMEASURED_SHARE * largest, loadings[row])
         self._loadings *= np.abs(self._loadings) > _MIN_LOADING
-        self._list_given_rows = cache(
-            lambda given: [row for row, factors in enumerate(self._factors) if factors <= given]
-        )
+        self._rows_by_factor = defaultdict[int, list[int]](list)
+        for row, factors in enumerate(self._factors):
+            self._rows_by_factor[min(factors)].append(row)
+        self._list_omitted_rows = cache(self._find_omitted_rows)
         self._own_rows = [np.flatnonzero(column).tolist() for column in self._loadings.T]
 
     def list_fellow_effects(self, x: int, y: int) -> dict[int, frozenset[int]]:
@@ -103,41 +107,73 @@ class OmittedTerms:
             if variable not in (x, y)
         }
 
-    def predict_bias(self, x: int, y: int, given: frozenset[int], regression: int | None = None) -> float:
-        """Return about how much the terms of members of `given` move the partial correlation.
-
-        A test in the family of `regression` adjusts for that family's own terms.
-        """
-        if not (given_rows := self._list_given_rows(given)):
+    def predict_bias(self, x: int, y: int, given: frozenset[int]) -> float:
+        """Return about how much the terms of members of `given` move the effect of a moment test."""
+        if not len(rows := self._list_omitted_rows(given, NO_REGRESSION)):
             return 0.0
-        rows = [row for row in given_rows if row in self._own_rows[x] or row in self._own_rows[y]]
-        if rows and regression is not None:
-            if self._regressions[regression].is_table:
-                return 0.0
-            rows = [row for row in rows if self._terms[row] not in self._get_term_effects(regression)]
-        if not rows:
-            return 0.0
-        starts, matrix = self._summary.correlations.starts, self._summary.get_matrix(y, x)
-        variables = np.array([*sorted(given), x, y])
-        return min(_sum_biases(matrix, starts, self._loadings, np.array(rows), variables), 1.0)
+        return float(self._predict_group(np.array([x]), y, given, rows)[0])
 
-    def explains_effect(self, test: Test) -> bool:
-        """Return whether the predicted bias could be the effect of a test from `widen_test`."""
-        bias = _BIAS_RATIO * self.predict_bias(*test.key)
-        return test.verdict != Verdict.DEPENDENT and bias > max(abs(test.effect) / 2, test.error)
+    def explain_effects(self, table: TestTable) -> NDArray[np.bool_]:
+        """Return whether the predicted bias could be the effect of each test of a `widen_table`."""
+        columns, biases = table.columns, _BIAS_RATIO * self._predict_biases(table)
+        return (columns.verdicts != Verdict.DEPENDENT) & (
+            biases > np.maximum(columns.effects / 2, columns.errors)
+        )
 
-    def widen_test(self, test: Test) -> Test:
-        """Add the predicted bias to a test, which loses a verdict that the bias could have caused."""
-        x, y, given, regression = test.key
-        if test.verdict == Verdict.UNTESTABLE or not (bias := self.predict_bias(x, y, given, regression)):
-            return test
-        misfit = test.lack_of_fit + _BIAS_RATIO * bias
-        if test.verdict == Verdict.DEPENDENT:
-            is_decided = abs(test.effect) > misfit + _BIAS_RATIO * bias + parameters.DEPENDENT_Z * test.error
-        else:
-            small_effect = parameters.EXCUSED_SHARE * compute_notable_effect(self._summary, x, y)
-            is_decided = _BIAS_RATIO * bias < max(small_effect, parameters.INDEPENDENT_Z * test.error)
-        return test._replace(lack_of_fit=misfit, verdict=test.verdict if is_decided else Verdict.INCONCLUSIVE)
+    def widen_tests(self, tests: list[Test]) -> list[Test]:
+        return self.widen_table(stack_tests(tests)).list_tests() if tests and self._terms else tests
+
+    def widen_table(self, table: TestTable) -> TestTable:
+        """Add the predicted bias to each test, which loses a verdict that the bias could have caused."""
+        biases = _BIAS_RATIO * self._predict_biases(table)
+        rows = np.flatnonzero((biases != 0) & (table.fields["verdict"] != Verdict.UNTESTABLE))
+        (x, y, verdicts, effects, errors, _, misfits), biases = table.select_rows(rows).columns, biases[rows]
+        small_effects = parameters.EXCUSED_SHARE * compute_notable_effects(self._summary, x, y)
+        is_decided = np.where(
+            verdicts == Verdict.DEPENDENT,
+            effects > misfits + biases + biases + parameters.DEPENDENT_Z * errors,
+            biases < np.maximum(small_effects, parameters.INDEPENDENT_Z * errors),
+        )
+        fields = table.fields.copy()
+        fields["lack_of_fit"][rows] += biases
+        fields["verdict"][rows[~is_decided]] = Verdict.INCONCLUSIVE
+        return TestTable(fields, table.sets)
+
+    def _find_omitted_rows(self, given: frozenset[int], regression: int) -> Indices:
+        """Return the terms of members of `given`. A test in a family adjusts for that family's own terms."""
+        rows = [
+            row
+            for item in given & self._rows_by_factor.keys()
+            for row in self._rows_by_factor[item]
+            if self._factors[row] <= given
+        ]
+        if rows and regression != NO_REGRESSION:
+            is_table = self._regressions[regression].is_table
+            rows = (
+                []
+                if is_table
+                else [row for row in rows if self._terms[row] not in self._get_term_effects(regression)]
+            )
+        return np.array(sorted(rows), np.int64)
+
+    def _predict_biases(self, table: TestTable) -> Floats:
+        """The tests that differ only in x share one regression on their set."""
+        fields, biases = table.fields, np.zeros(len(table.fields))
+        x, y = fields["x"].astype(np.int64), fields["y"].astype(np.int64)
+        # An x with a subgroup has its own matrix.
+        subgroups = np.where(np.isin(x, list(self._summary.selectors)), x, -1)
+        columns = np.array([subgroups, fields["regression"], fields["set_index"], y])
+        order = np.lexsort(columns)
+        starts = np.flatnonzero(np.diff(columns[:, order], prepend=-2, append=-2).any(axis=0))
+        groups = zip(pairwise(starts.tolist()), columns[1:, order[starts[:-1]]].T.tolist(), strict=True)
+        for (start, stop), (regression, set_index, child) in groups:
+            if len(rows := self._list_omitted_rows(given := table.sets[set_index], regression)):
+                biases[order[start:stop]] = self._predict_group(x[order[start:stop]], child, given, rows)
+        return biases
+
+    def _predict_group(self, x: Indices, y: int, given: frozenset[int], rows: Indices) -> Floats:
+        starts, matrix = self._summary.correlations.starts, self._summary.get_matrix(y, x[0])
+        return _sum_biases(matrix, starts, self._loadings, rows, np.array([*sorted(given), y]), x)
 
 
 def _collect_effects(
@@ -163,33 +199,49 @@ def _collect_effects(
     return effects
 
 
-@compile_kernel
+@compile_short_kernel
 def _sum_biases(
-    matrix: Floats, starts: Indices, loadings: Floats, rows: Indices, variables: Indices
-) -> float:
-    """Sum over the terms at `rows` of `loadings`. `variables` are the conditioners and then the pair."""
-    count, features, width = len(variables) - 2, starts[variables], 2 + len(rows)
-    # With each conditioner: the correlations of the pair, and then those of the terms.
+    matrix: Floats, starts: Indices, loadings: Floats, rows: Indices, variables: Indices, x: Indices
+) -> Floats:
+    """For each of `x`, sum over the terms at `rows` of `loadings` that act on it or on y.
+
+    `variables` are the conditioners and then y.
+    """
+    count, y, first_end = len(variables) - 1, variables[-1], len(rows)
+    width = first_end + 1 + len(x)
+    # With each conditioner: the correlations of the terms, of y, and of each of `x`.
     block, cross, slopes = np.empty((1, count, count)), np.empty((width, count)), np.empty((1, count, width))
     for member in range(count):
+        feature = starts[variables[member]]
         for other in range(count):
-            block[0, member, other] = matrix[features[member], features[other]]
+            block[0, member, other] = matrix[feature, starts[variables[other]]]
         for index in range(width):
             cross[index, member] = slopes[0, member, index] = (
-                matrix[features[count + index], features[member]]
-                if index < 2
-                else loadings[rows[index - 2], variables[member]]
+                loadings[rows[index], variables[member]]
+                if index < first_end
+                else matrix[starts[y if index == first_end else x[index - first_end - 1]], feature]
             )
     solve_stacks(block, slopes)
-    explained, total = np.zeros((width, width)), 0.0
-    for first in range(width):
-        for member in range(count):
-            for second in range(width):
-                explained[first, second] += cross[first, member] * slopes[0, member, second]
-    for term, row in enumerate(rows, 2):
-        product = 1.0
-        for end, feature in enumerate(features[count:]):
-            variance = max(matrix[feature, feature] - explained[end, end], 1e-3)
-            product *= (loadings[row, variables[count + end]] - explained[term, end]) / math.sqrt(variance)
-        total += abs(product / max(1 - explained[term, term], _MIN_RESIDUAL_SHARE))
+    totals = np.zeros(len(x))
+    for test in range(len(x)):
+        for term, row in enumerate(rows):
+            if loadings[row, x[test]] == 0 and loadings[row, y] == 0:
+                continue
+            product = 1.0
+            for end, variable in ((first_end + 1 + test, x[test]), (first_end, y)):
+                variance = matrix[starts[variable], starts[variable]] - _sum_products(cross, slopes, end, end)
+                covariance = loadings[row, variable] - _sum_products(cross, slopes, term, end)
+                product *= covariance / math.sqrt(max(variance, 1e-3))
+            share = max(1 - _sum_products(cross, slopes, term, term), _MIN_RESIDUAL_SHARE)
+            totals[test] += abs(product / share)
+        totals[test] = min(totals[test], 1.0)
+    return totals
+
+
+@compile_subroutine
+def _sum_products(cross: Floats, slopes: Floats, first: int, second: int) -> float:
+    """Return the covariance of two columns that the conditioners explain."""
+    total = 0.0
+    for member in range(cross.shape[1]):
+        total += cross[first, member] * slopes[0, member, second]
     return total

@@ -1,7 +1,8 @@
 """Selects each variable's parents among the earlier ones: first by moment tests, then within its families."""
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from itertools import chain, compress, islice
+from itertools import compress
 
 import numpy as np
 
@@ -9,8 +10,10 @@ from fedcausal.discovery.order.orders import Orders
 from fedcausal.discovery.skeleton.omitted_terms import OmittedTerms
 from fedcausal.discovery.skeleton.reversals import are_outcomes, is_due_to_censoring, list_reversed_keys
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.columns import TestTable, create_table
 from fedcausal.independence.family.tester import Tester, TestSteps
 from fedcausal.independence.family.verdicts import Test, TestKey, choose_test, create_key
+from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import (
@@ -29,19 +32,44 @@ def list_moment_keys(
     summary: Summary, tested: Sequence[int], y: int, parents: frozenset[int]
 ) -> list[TestKey]:
     """Return the test of each of `tested` given the other `parents`, without those that only cost sites."""
-    sets = _list_moment_sets(summary, y, parents)
-    return [create_key((x, y, sets[x], None)) for x in tested]
+    sets, indices = _list_moment_sets(summary, y, parents) if tested else ((), ())
+    return [create_key((x, y, sets[indices[x]], None)) for x in tested]
+
+
+def stack_moment_keys(summary: Summary, order: Sequence[int], parents: Parents) -> TestTable:
+    """Like `list_moment_keys`, for each child of `parents` with all variables before it in `order`."""
+    variables, positions = np.array(order, np.int64), np.argsort(order, kind="stable")
+    x, all_sets, all_indices = [variables[:0]], list[frozenset[int]](), [variables[:0]]
+    for y, own_parents in parents.items():
+        sets, indices = _list_moment_sets(summary, y, own_parents)
+        x.append(variables[: positions[y]])
+        all_indices.append(indices[x[-1]] + len(all_sets))
+        all_sets += sets
+    children = np.array(list(parents), np.int64)
+    return create_table(
+        np.concatenate(x), children.repeat(positions[children]), all_sets, np.concatenate(all_indices)
+    )
 
 
 @cache_results
-def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list[frozenset[int]]:
-    """Return the set of each variable's test."""
-    members, sets = sorted(parents), [parents] * len(summary.bases)
-    for x in members:
-        sets[x] = parents - {x}
+def _list_moment_sets(
+    summary: Summary, y: int, parents: frozenset[int]
+) -> tuple[list[frozenset[int]], Indices]:
+    """Return the sets, and by variable the index of the set of its test."""
+    members = sorted(parents)
+    sets, indices = _trim_moment_sets(summary, y, members)
+    for x in sorted(set().union(*sets)):
+        if x in sets[indices[x]]:
+            sets.append(sets[indices[x]] - {x})
+            indices[x] = len(sets) - 1
+    return sets, indices
+
+
+def _trim_moment_sets(summary: Summary, y: int, members: list[int]) -> tuple[list[frozenset[int]], Indices]:
+    """Like `_list_moment_sets`, but a set can have the tested variable."""
     is_costly = np.asarray((summary.is_held[:, [y]] & ~summary.is_held)[summary.row_counts > 0].any(axis=0))
     if y in summary.inputs or not is_costly[members].any():
-        return sets
+        return [frozenset(members)], np.zeros(len(summary.bases), np.int64)
     starts, _, errors = summary.correlations
     limits = parameters.MAX_OMITTED_Z * errors[starts[y], starts[:-1]]
 
@@ -52,9 +80,8 @@ def _list_moment_sets(summary: Summary, y: int, parents: frozenset[int]) -> list
     rows = np.arange(len(ranks))[:, None]
     is_kept[rows, ranks] = ~(adjustments[rows, ranks].cumsum(axis=1) < limits[:, None])
     is_kept[members, range(len(members))] = False
-    patterns = is_kept.view(f"V{len(members)}").ravel().tolist()
-    subsets = {item: summary.add_selectors(frozenset(compress(members, item))) for item in set(patterns)}
-    return [subsets[item] - {x} if x in subsets[item] else subsets[item] for x, item in enumerate(patterns)]
+    patterns, indices = np.unique(is_kept.view(f"V{len(members)}").ravel(), return_inverse=True)
+    return [summary.add_selectors(frozenset(compress(members, item))) for item in patterns.tolist()], indices
 
 
 def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parents:
@@ -69,9 +96,16 @@ def propose_parents(tester: Tester, orders: Orders, declared: Parents) -> Parent
             summary, y, declared[y].union(np.flatnonzero(is_parent[y]).tolist()), declared[y]
         )
     for _ in range(_MAX_SWEEP_COUNT):
-        keys = {y: list_moment_keys(summary, order[: positions[y]], y, parents[y]) for y in active}
-        results = iter(tester.run_tests(list(chain.from_iterable(keys.values()))))
-        tests = {y: list(islice(results, len(own_keys))) for y, own_keys in keys.items() if own_keys}
+        table = tester.run_table(stack_moment_keys(summary, order, {y: parents[y] for y in active}))
+        is_parent[:] = False
+        for y in active:
+            is_parent[y, list(parents[y])] = True
+        columns = table.columns
+        z_scores = (columns.effects - parameters.BIAS_SHARE * columns.misfits) / columns.errors
+        rows = np.flatnonzero(is_parent[columns.y, columns.x] | (z_scores > parameters.DEPENDENT_Z))
+        tests = defaultdict[int, dict[Test, float]](dict)
+        for test, z_score in zip(table.select_rows(rows).list_tests(), z_scores[rows].tolist(), strict=True):
+            tests[test.key.y][test] = z_score
         revised = {
             y: _revise_parents(summary, own_tests, parents[y], declared[y]) for y, own_tests in tests.items()
         }
@@ -142,8 +176,8 @@ def select_parents(
         moment_tests = yield list_moment_keys(summary, [test.key.x for test in dropped], child, parents)
         dropped = [
             test
-            for test, moment_test in zip(dropped, moment_tests, strict=True)
-            if _is_needless(omitted_terms.widen_test(moment_test), test)
+            for test, moment_test in zip(dropped, omitted_terms.widen_tests(moment_tests), strict=True)
+            if _is_needless(moment_test, test)
         ]
         if added:
             parents = summary.add_selectors(parents | {max(added, key=lambda test: test.net_z).key.x})
@@ -177,25 +211,25 @@ def _trim_parents(
 
 
 def _revise_parents(
-    summary: Summary, tests: Sequence[Test], parents: frozenset[int], declared: frozenset[int]
+    summary: Summary, z_scores: Mapping[Test, float], parents: frozenset[int], declared: frozenset[int]
 ) -> frozenset[int]:
-    """Drop the weaker half of the needless parents, and add up to two. Near copies must not go together."""
-    z_scores = {
-        test.key.x: (abs(test.effect) - parameters.BIAS_SHARE * test.lack_of_fit) / test.error
-        for test in tests
-    }
-    tests = sorted(tests, key=lambda test: z_scores[test.key.x])
+    """Drop the weaker half of the needless parents, and add up to two. Near copies must not go together.
+
+    `z_scores` has the tests of `parents`, and the others whose z-score exceeds DEPENDENT_Z.
+    """
+    tests = sorted(z_scores, key=z_scores.__getitem__)
     # Moment tests lack the learned shapes, which the pooled matrix has.
     dropped = [
         x
-        for x in (test.key.x for test in tests)
-        if x in parents - declared and z_scores[x] < parameters.INDEPENDENT_Z and not summary.has_shapes(x)
+        for test in tests
+        if (x := test.key.x) in parents - declared
+        and z_scores[test] < parameters.INDEPENDENT_Z
+        and not summary.has_shapes(x)
     ]
     added = [
         test.key.x
         for test in reversed(tests[-len(parents) - 10 :])
         if test.key.x not in parents
-        and z_scores[test.key.x] > parameters.DEPENDENT_Z
         and test.verdict != Verdict.INDEPENDENT
         and 2 * _measure_pooled_effect(summary, test.key.x, test.key.y, parents) > abs(test.effect)
     ]

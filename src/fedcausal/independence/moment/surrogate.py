@@ -152,6 +152,7 @@ def measure_credible_shape(summary: Summary, x: int, y: int, given: frozenset[in
     return effect if effect > max(parameters.DEPENDENT_Z * error, summary.notable_effects[x, y]) else 0.0
 
 
+@cache_results
 def measure_shape_effect(summary: Summary, x: int, y: int, given: frozenset[int]) -> tuple[float, float]:
     """Return the largest absolute partial correlation of a learned shape of one end with the other end, and
     its error. One end must have shapes. What they leave of the sites' profiles counts as one more.
