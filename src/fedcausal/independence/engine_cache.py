@@ -5,6 +5,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from fedcausal.independence.engine import TestEngine
+from fedcausal.independence.stratum_loading import StratumCache
 from fedcausal.protocol.plans import StoredInputs
 from fedcausal.protocol.roster import Roster
 
@@ -21,6 +22,13 @@ class EngineCache:
     def __init__(self) -> None:
         self._latest: TestEngine | None = None
         self._key: object = None
+        self._strata = StratumCache()
+
+    def load_strata(self, roster: Roster, source: StoredInputs, process_count: int) -> None:
+        """Convert the cohorts of `roster`, for the engine of a later roster that has further ones."""
+        if compute_engine_key(roster) != (self._latest and compute_engine_key(self._latest.roster)):
+            self._latest = None
+            self._strata.load_strata(roster, source, process_count)
 
     def load_engine(
         self,
@@ -36,6 +44,12 @@ class EngineCache:
         else:
             # Two engines need not fit in memory.
             self._latest = None
-            engine = TestEngine(roster, source, thread_count=thread_count, irregular_names=irregular_names)
+            engine = TestEngine(
+                roster,
+                source,
+                thread_count=thread_count,
+                irregular_names=irregular_names,
+                stratum_cache=self._strata,
+            )
         self._latest, self._key = engine, key
         return engine

@@ -6,13 +6,15 @@ Computations, section 8.3). Its transformations are recorded, and applied only t
 
 import math
 from collections.abc import Callable
+from concurrent.futures import Executor
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import borrow_arrays, compile_kernel
-from fedcausal.numerics.linear_algebra import compute_norm, multiply
-from fedcausal.numerics.matrices import Matrix, compute_whitening
+from fedcausal.numerics.linear_algebra import compute_norm
+from fedcausal.numerics.matrices import Matrix, compute_whitening, multiply_matrices
 from fedcausal.numerics.row_operations import subtract_rows
 
 # For each eigenvalue. The iteration converges cubically, and usually takes two.
@@ -42,7 +44,7 @@ def decompose_symmetric(
 
 
 def refine_subspace(
-    matrix: Matrix, basis: Matrix, count_vectors: Callable[[Matrix], int]
+    matrix: Matrix, basis: Matrix, count_vectors: Callable[[Matrix], int], pool: Executor | None = None
 ) -> tuple[Matrix, Matrix, Matrix]:
     """Approximate `decompose_symmetric` by one step of LOBPCG (Knyazev, SIAM J. Sci. Comput. 2001).
 
@@ -50,6 +52,7 @@ def refine_subspace(
     half has their previous steps. Also return the basis of the next step.
     """
     vectors, steps = np.split(basis, 2)
+    multiply = partial(multiply_matrices, pool=pool)
     products = multiply(vectors, matrix)
     others = np.vstack([products, steps])
     # The second pass removes the rounding errors of the first, and the rows that depend on earlier ones.
@@ -72,7 +75,7 @@ def compute_principal_axes(matrix: Matrix) -> tuple[Matrix, Matrix]:
 
     They come from the Gram matrix, so a singular value under 1e-8 of the largest has no accuracy.
     """
-    squares, vectors = decompose_symmetric(multiply(matrix.T, matrix))
+    squares, vectors = decompose_symmetric(multiply_matrices(matrix.T, matrix))
     return np.sqrt(np.maximum(squares[::-1], 0)), np.ascontiguousarray(vectors.T[::-1])
 
 

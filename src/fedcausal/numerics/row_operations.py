@@ -10,11 +10,14 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_subroutine
-from fedcausal.numerics.simd import broadcast_value, get_array_data
+from fedcausal.numerics.simd import REGISTER_LANE_COUNT, broadcast_value, get_array_data
 
 # `subtract_rows` is fastest on a multiple of this many values.
 ROW_ALIGNMENT = 8
 _LANE_COUNTS = (4 * ROW_ALIGNMENT, 2 * ROW_ALIGNMENT, ROW_ALIGNMENT, 1)
+# The sums of a tile of `add_tile_product` fill half of the vector registers.
+TILE_ROW_COUNT, TILE_COLUMN_COUNT = 4, 32 if REGISTER_LANE_COUNT == 32 else 8
+_TILE_LANE_COUNTS = sorted({TILE_COLUMN_COUNT, 8, 2, 1}, reverse=True)
 
 
 @compile_subroutine
@@ -75,6 +78,51 @@ def subtract_rows(
 
     argument_types = doubles, types.float64[:, ::1], types.int64, types.int64[::1], doubles, types.int64
     return types.void(*argument_types), generate_code
+
+
+@intrinsic
+def add_tile_product(
+    typing_context: Any, result: Any, first: Any, second: Any, row: Any, inner: Any, columns: Any
+) -> Any:
+    """Do `result[i, j] += first[i, k] * second[k, j]` for up to TILE_ROW_COUNT rows i from `row`.
+
+    k ascends. `inner` and `columns` have the start and the stop of k and j. Nothing checks array bounds.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        arrays = [context.make_array(signature.args[i])(context, builder, arguments[i]) for i in range(3)]
+        row_count, width = cgutils.unpack_tuple(builder, arrays[0].shape)
+        depth, last_row = builder.extract_value(arrays[1].shape, 1), builder.sub(row_count, width.type(1))
+        # Rows beyond the last one repeat it.
+        rows = [builder.add(arguments[3], width.type(index)) for index in range(TILE_ROW_COUNT)]
+        rows = [builder.select(builder.icmp_signed("<", item, last_row), item, last_row) for item in rows]
+        factors = [builder.gep(arrays[1].data, [builder.mul(item, depth)]) for item in rows]
+        bounds, (start, stop) = (cgutils.unpack_tuple(builder, item) for item in arguments[4:])
+        for lane_count in _TILE_LANE_COUNTS:
+            vector_type = ir.VectorType(ir.DoubleType(), lane_count)
+            end = builder.add(start, builder.and_(builder.sub(stop, start), width.type(-lane_count)))
+            totals = [cgutils.alloca_once(builder, vector_type) for _ in rows]
+
+            def get_vector(array: Any, index: Any, column: Any, vector_type: Any = vector_type) -> Any:
+                element = builder.gep(array.data, [builder.add(builder.mul(index, width), column)])
+                return builder.bitcast(element, vector_type.as_pointer())
+
+            with cgutils.for_range_slice(builder, start, end, width.type(lane_count)) as (column, _):
+                targets = [get_vector(arrays[0], item, column) for item in rows]
+                for target, total in zip(targets, totals, strict=True):
+                    builder.store(builder.load(target, align=8), total)
+                with cgutils.for_range_slice(builder, *bounds, width.type(1)) as (index, _):
+                    values = builder.load(get_vector(arrays[2], index, column), align=8)
+                    for own_factors, total in zip(factors, totals, strict=True):
+                        factor = builder.load(builder.gep(own_factors, [index]))
+                        products = builder.fmul(values, broadcast_value(builder, factor, lane_count))
+                        builder.store(builder.fadd(builder.load(total), products), total)
+                for target, total in zip(targets, totals, strict=True):
+                    builder.store(builder.load(total), target, align=8)
+            start = end
+
+    matrix_type, bounds_type = types.float64[:, ::1], types.UniTuple(types.int64, 2)
+    return types.void(*[matrix_type] * 3, types.int64, bounds_type, bounds_type), generate_code
 
 
 @intrinsic

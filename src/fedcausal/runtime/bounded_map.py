@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor, Future, wait
 from typing import TypeVar
 
 Item = TypeVar("Item")
@@ -29,6 +29,19 @@ def map_on_few_threads(
     pool: Executor | None, function: Callable[[Item], Result], items: Iterable[Item]
 ) -> list[Result]:
     """Like `pool.map`, for a `function` that spends much of its time in the interpreter."""
+    return map_with_caller(pool, function, items, FEW_THREAD_COUNT)
+
+
+def map_with_caller(
+    pool: Executor | None,
+    function: Callable[[Item], Result],
+    items: Iterable[Item],
+    max_thread_count: int | None = None,
+) -> list[Result]:
+    """Like `pool.map`, but the caller computes items too, and never waits for a queued task.
+
+    So a task of `pool` can call this, and a busy pool costs no time.
+    """
     pending = deque(enumerate(items))
     if pool is None or len(pending) < 2:
         return [function(item) for _, item in pending]
@@ -42,6 +55,14 @@ def map_on_few_threads(
                 return
             results[index] = function(item)
 
-    for future in [pool.submit(compute_pending) for _ in range(min(len(pending), FEW_THREAD_COUNT))]:
+    thread_count = min(len(pending), max_thread_count or len(pending))
+    futures = [pool.submit(compute_pending) for _ in range(thread_count - 1)]
+    try:
+        compute_pending()
+    finally:
+        pending.clear()
+        running = [future for future in futures if not future.cancel()]
+        wait(running)
+    for future in running:
         future.result()
     return [results[index] for index in range(len(results))]

@@ -26,7 +26,7 @@ from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import NO_MASK
-from fedcausal.runtime.cores import SHORT_CALL_LOCK
+from fedcausal.queries.marginal.answer import Marginal
 
 # A continuous or ordinal X or Y enters a test with its linear, quadratic and cubic features.
 MAX_TARGET_DEGREE = 3
@@ -82,9 +82,14 @@ def read_covariances(dictionary: Dictionary, cohort: Cohort, answer: Arrays) -> 
 
 
 def build_moments(
-    dictionary: Dictionary, cohort: Cohort, marginal_answer: Arrays, answer: Arrays, covariances: Covariances
+    dictionary: Dictionary,
+    cohort: Cohort,
+    marginals: Sequence[Marginal],
+    marginal_answer: Arrays,
+    answer: Arrays,
+    covariances: Covariances,
 ) -> Moments:
-    """`covariances` are those of `answer`."""
+    """`marginals` are those of `marginal_answer`, and `covariances` those of `answer`."""
     indices = np.array([dictionary.get_index(name) for name in cohort.variable_names], np.int64)
     variables = [dictionary.variables[index] for index in indices]
     is_categorical = np.array([variable.type == "categorical" for variable in variables], np.bool_)
@@ -93,7 +98,7 @@ def build_moments(
     ranks = np.arange(len(covariances.slots)) - covariances.starts[covariances.owners]
     is_used = is_categorical[covariances.owners] | (covariances.slots == ranks)
     covariances = covariances.select_features(np.flatnonzero(is_used))
-    shares = measure_subgroup_shares(dictionary.subgroups, variables, marginal_answer)
+    shares = measure_subgroup_shares(dictionary.subgroups, marginals)
     pair_shares = measure_pair_shares(covariances, shares)
     covariances = extend_subgroups(covariances, shares)
     owners, counts = covariances.owners, covariances.pair_counts
@@ -113,8 +118,7 @@ def build_moments(
     # A site releases more than MAX_TARGET_DEGREE only if its noise allows.
     is_tied = (released_degrees == 1) & ~np.isin(answer["feature_counts"], range(2, MAX_TARGET_DEGREE + 1))
     is_nonlinear = is_discrete | (active_degrees > 1) | is_tied
-    level_stops = np.cumsum([len(variable.levels) for variable in variables])
-    level_counts = np.split(marginal_answer["level_counts"], level_stops[:-1])
+    level_counts = [item.level_counts for item in marginals]
     curvatures = BASE_CURVATURE * is_nonlinear + _measure_skewness(variables, level_counts)
     # A smooth effect has little in the two highest degrees from 3 on. A step has as much there as beyond.
     is_highest = degrees > np.maximum(released_degrees - 2, 2)[owners]
@@ -128,8 +132,7 @@ def build_moments(
         # The fit rests on a few common levels, so the ratio's expectation alone fails half of the time.
         tail_weights[own] = 2 * _measure_merged_odds(level_counts[index], covariances.slots[own], own_count)
     covariances = covariances.select_features(kept)
-    with SHORT_CALL_LOCK:
-        shifts = correct_selection(covariances, variables, marginal_answer, shares < 1)
+    shifts = correct_selection(covariances, marginals, marginal_answer, shares < 1)
     positions = np.full(len(dictionary.names), ABSENT, np.int64)
     positions[indices] = np.where(np.diff(covariances.starts) > 0, np.arange(len(indices)), ABSENT)
     return Moments(

@@ -7,7 +7,6 @@ import numpy as np
 
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.moments import ABSENT, Moments
-from fedcausal.independence.strata import Stratum
 from fedcausal.numerics.elementary import compute_log
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
@@ -17,7 +16,6 @@ from fedcausal.queries.marginal.answer import (
     MEDIAN_INDEX,
     UPPER_INDEX,
     Marginal,
-    decode_marginals,
     get_noise_scales,
 )
 
@@ -26,38 +24,30 @@ _POINT_COUNT = 200
 _MAX_LOG_TAIL_RATIO = 4.0
 
 
-def pool_omitted_shares(
-    dictionary: Dictionary,
-    strata: Sequence[Stratum],
-    moments: Sequence[Moments],
-    marginal_answers: Sequence[Arrays],
+def measure_omitted_shares(
+    dictionary: Dictionary, moments: Moments, marginals: Sequence[Marginal], marginal_answer: Arrays
 ) -> Floats:
-    """Return `Basis.omitted_share` by variable, averaged over the records."""
-    sums, counts = np.zeros((2, len(dictionary.names)))
-    for stratum, item, answer in zip(strata, moments, marginal_answers, strict=True):
-        variables = list(map(dictionary.get_variable, stratum.cohort.variable_names))
-        marginals = decode_marginals(variables, answer)
-        clipped_shares = _measure_clipped_shares(dictionary, marginals, answer)
-        for marginal in marginals:
-            index = dictionary.get_index(marginal.variable.name)
-            if (position := item.positions[index]) == ABSENT:
-                continue
-            start, stop = item.starts[position : position + 2]
-            if marginal.variable.type == "categorical":
-                # The tail weight of a level contrast is twice the odds of a merged level.
-                share = item.tail_weights[start] / 2
-            elif marginal.variable.is_discrete:
-                # A level that fails the count gate has the count 0, and the values of its nearest level.
-                odds = (item.record_count - marginal.missing_count) / max(marginal.observed_count, 1) - 1
-                share = 0.0 if marginal.level_counts.all() else max(odds, 0.0)
-            else:
-                # If a tied value leaves the polynomials within the noise, the shape of the tail is unknown.
-                is_unknown = stop - start == 1 and item.tail_weights[start] > 0
-                share = max(clipped_shares[index], float(is_unknown))
-                share = share and share * _measure_tail_length(marginal) ** 2
-            sums[index] += item.record_count * share
-            counts[index] += item.record_count
-    return np.asarray(sums / np.maximum(counts, 1))
+    """Return one stratum's `Basis.omitted_share` by variable, or 0 without usable data."""
+    shares = np.zeros(len(dictionary.names))
+    clipped_shares = _measure_clipped_shares(dictionary, marginals, marginal_answer)
+    for marginal in marginals:
+        index = dictionary.get_index(marginal.variable.name)
+        if (position := moments.positions[index]) == ABSENT:
+            continue
+        start, stop = moments.starts[position : position + 2]
+        if marginal.variable.type == "categorical":
+            # The tail weight of a level contrast is twice the odds of a merged level.
+            shares[index] = moments.tail_weights[start] / 2
+        elif marginal.variable.is_discrete:
+            # A level that fails the count gate has the count 0, and the values of its nearest level.
+            odds = (moments.record_count - marginal.missing_count) / max(marginal.observed_count, 1) - 1
+            shares[index] = 0.0 if marginal.level_counts.all() else max(odds, 0.0)
+        else:
+            # If a tied value leaves the polynomials within the noise, the shape of the tail is unknown.
+            is_unknown = stop - start == 1 and moments.tail_weights[start] > 0
+            share = max(clipped_shares[index], float(is_unknown))
+            shares[index] = share and share * _measure_tail_length(marginal) ** 2
+    return shares
 
 
 def _measure_clipped_shares(

@@ -1,5 +1,7 @@
 """Pools the correlations of all released polynomials, also of those that no single stratum keeps."""
 
+from collections.abc import Iterable
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -15,62 +17,78 @@ from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import MAX_BASIS_SIZE
 
 
-class _Features(NamedTuple):
-    matrix: NDArray[np.float32]
-    # For each feature: its variable's position in the cohort and index in the dictionary, and its noise gain.
-    owners: Indices
-    variables: Indices
-    gains: Floats
-    inverse_counts: Floats
+class PolynomialCells(NamedTuple):
+    """One stratum's correlations of some polynomials, the rows, with one feature of each other variable."""
+
+    # The variable and the slot of each row, and the variable of each column.
+    row_variables: Indices
+    row_slots: Indices
+    column_variables: Indices
+    # Shape (2, row, column): each correlation times its precision, and its precision.
+    values: NDArray[np.float32]
+
+
+def select_polynomial_cells(
+    dictionary: Dictionary, cohort: Cohort, covariances: Covariances
+) -> tuple[PolynomialCells, ...]:
+    """Pair each polynomial with all first features. A further slot pairs the quadratics with each other."""
+    owners, slots = covariances.owners, covariances.slots
+    variables = np.array(list(map(dictionary.get_index, cohort.variable_names)), np.int64)[owners]
+    is_polynomial = np.array([item.type != "categorical" for item in dictionary.variables])
+    polynomials = np.flatnonzero(find_truncated_bases(dictionary)[variables])
+    squares = np.flatnonzero(is_polynomial[variables] & (slots == 1))
+    arrays = covariances.matrix, covariances.pair_counts, owners, covariances.noise_gains
+    return tuple(
+        PolynomialCells(
+            variables[rows],
+            row_slots,
+            variables[columns],
+            _weigh_cells(*arrays, covariances.noise_deviation, rows, columns),
+        )
+        for rows, row_slots, columns in (
+            (polynomials, slots[polynomials], np.flatnonzero(slots == 0)),
+            (squares, np.full_like(squares, MAX_BASIS_SIZE), squares),
+        )
+    )
 
 
 @compile_kernel
-def _add_cells(
-    features: _Features,
+def _weigh_cells(
+    matrix: NDArray[np.float32],
+    pair_counts: Floats,
+    owners: Indices,
+    gains: Floats,
     deviation: float,
     rows: Indices,
-    slots: Indices,
     columns: Indices,
-    sums: Floats,
-    precisions: Floats,
-) -> None:
-    """Add each correlation times its precision to `sums`, and its precision to `precisions`."""
-    matrix, owners, variables, gains, inverse_counts = features
-    for row in rows:
-        for column in columns:
-            inverse = inverse_counts[owners[row], owners[column]]
+) -> NDArray[np.float32]:
+    values = np.empty((2, len(rows), len(columns)), np.float32)
+    for i, row in enumerate(rows):
+        for j, column in enumerate(columns):
+            count = pair_counts[owners[row], owners[column]]
+            inverse = (count > 0 and owners[row] != owners[column]) / max(count, 1.0)
             noise = gains[row] * gains[column] * ((deviation * inverse) * (deviation * inverse))
-            precision, cell = (
-                (inverse > 0) / max(inverse + noise, 1e-30),
-                (variables[row], slots[row], variables[column]),
-            )
-            sums[cell] += np.float32(precision * matrix[row, column])
-            precisions[cell] += np.float32(precision)
+            precision = (inverse > 0) / max(inverse + noise, 1e-30)
+            values[0, i, j], values[1, i, j] = precision * matrix[row, column], precision
+    return values
+
+
+@compile_kernel
+def _add_cells(cells: PolynomialCells, sums: Floats, precisions: Floats) -> None:
+    for i, variable in enumerate(cells.row_variables):
+        for j, other in enumerate(cells.column_variables):
+            sums[variable, cells.row_slots[i], other] += cells.values[0, i, j]
+            precisions[variable, cells.row_slots[i], other] += cells.values[1, i, j]
 
 
 class PolynomialPool:
-    def __init__(self, dictionary: Dictionary) -> None:
-        self._dictionary, size = dictionary, len(dictionary.names)
+    def __init__(self, dictionary: Dictionary, strata: Iterable[Iterable[PolynomialCells]]) -> None:
+        size = len(dictionary.names)
         self._derived = [dictionary.get_index(item.name) for item in dictionary.derivations]
-        self._is_truncated = find_truncated_bases(dictionary)
-        self._is_polynomial = np.array([item.type != "categorical" for item in dictionary.variables])
-        # A variable, its slot, and another's first feature. A further slot pairs the two quadratics instead.
+        # Shape (variable, slot, other variable).
         self._sums, self._precisions = np.zeros((2, size, MAX_BASIS_SIZE + 1, size))
-
-    def add_stratum(self, cohort: Cohort, covariances: Covariances) -> None:
-        owners, slots = covariances.owners, covariances.slots
-        variables = np.array(list(map(self._dictionary.get_index, cohort.variable_names)), np.int64)[owners]
-        inverse_counts = (covariances.pair_counts > 0) / np.maximum(covariances.pair_counts, 1)
-        np.fill_diagonal(inverse_counts, 0)
-        features = _Features(covariances.matrix, owners, variables, covariances.noise_gains, inverse_counts)
-        squares = np.flatnonzero(self._is_polynomial[variables] & (slots == 1))
-        for rows, row_slots, columns in (
-            (np.flatnonzero(self._is_truncated[variables]), slots, np.flatnonzero(slots == 0)),
-            (squares, np.full_like(slots, MAX_BASIS_SIZE), squares),
-        ):
-            _add_cells(
-                features, covariances.noise_deviation, rows, row_slots, columns, self._sums, self._precisions
-            )
+        for cells in chain.from_iterable(strata):
+            _add_cells(cells, self._sums, self._precisions)
 
     def find_periodic_effects(self) -> NDArray[np.bool_]:
         """Return [a, b]: the effect of a on b is spread over all degrees, as that of many periods is."""

@@ -21,10 +21,9 @@ from fedcausal.independence.parameters import (
     MIN_SELECTIVE_SHIFT,
 )
 from fedcausal.numerics.matrices import Matrix, compute_whitening, multiply_matrices
-from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import build_feature_maps
-from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.queries.marginal.answer import Marginal
 
 _MAX_ANCHOR_FEATURE_COUNT = 32
 
@@ -39,7 +38,7 @@ class _Regression(NamedTuple):
 
 def correct_selection(
     covariances: Covariances,
-    variables: Sequence[Variable],
+    marginals: Sequence[Marginal],
     marginal_answer: Arrays,
     is_subgroup: NDArray[np.bool_],
 ) -> Floats:
@@ -51,7 +50,6 @@ def correct_selection(
     is_selective = (shifts.max(axis=1, initial=0) > MIN_SELECTIVE_SHIFT) & ~is_subgroup
     is_selective &= (counts < covariances.record_count) & (np.diff(covariances.starts) > 0)
     if is_selective.any():
-        marginals = decode_marginals(variables, marginal_answer)
         is_complete = ~is_selective & ~is_subgroup & (2 * counts > covariances.record_count)
         # A faulty site's moments can hold a variable that its marginals suppress.
         is_complete &= [

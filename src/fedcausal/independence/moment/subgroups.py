@@ -10,21 +10,18 @@ from graphlib import TopologicalSorter
 import numpy as np
 
 from fedcausal.independence.moment.covariances import Covariances, Floats, select_cells
-from fedcausal.protocol.dictionary import Subgroup, Variable
-from fedcausal.protocol.encoding import Arrays
-from fedcausal.queries.marginal.answer import decode_marginals
+from fedcausal.protocol.dictionary import Subgroup
+from fedcausal.queries.marginal.answer import Marginal
 
 
-def measure_subgroup_shares(
-    subgroups: Sequence[Subgroup], variables: Sequence[Variable], marginal_answer: Arrays
-) -> Floats:
+def measure_subgroup_shares(subgroups: Sequence[Subgroup], marginals: Sequence[Marginal]) -> Floats:
     """Return, for each variable of the cohort, the share of the records for which it exists.
 
     Without counts of the selector's levels, every missing value is taken to lie outside the subgroup.
     """
-    shares, positions = np.ones(len(variables)), {item.name: index for index, item in enumerate(variables)}
+    shares = np.ones(len(marginals))
+    positions = {item.variable.name: index for index, item in enumerate(marginals)}
     held = [subgroup for subgroup in subgroups if subgroup.name in positions]
-    marginals = decode_marginals(variables, marginal_answer) if held else []
     by_name = {subgroup.name: subgroup for subgroup in held}
     order = TopologicalSorter({subgroup.name: [subgroup.selector] for subgroup in held}).static_order()
     for subgroup in (by_name[name] for name in order if name in by_name):
