@@ -1,7 +1,8 @@
 """The worker processes that compute uncached reads.
 
 One parent loads each graph. While reads of a loaded graph queue up, it forks further readers, which share its
-memory and serve their first read at once. See journal/serving-analysts.md.
+memory and serve their first read at once. For a new official graph, a fork of its search's worker becomes the
+parent. See journal/serving-analysts.md.
 """
 
 import asyncio
@@ -12,8 +13,9 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from fedcausal.coordinator.workers import messages
-from fedcausal.coordinator.workers.forked_worker import ForkedWorker, start_forked_worker
-from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool
+from fedcausal.coordinator.workers.forked_worker import start_forked_worker
+from fedcausal.coordinator.workers.forking_pool import ForkingPool
+from fedcausal.coordinator.workers.pool import CallHandler, WorkerPool, _Worker
 from fedcausal.protocol.errors import FedcausalError, InputError, OverloadedError
 from fedcausal.runtime.memory import read_memory_limit, read_private_bytes, read_unshared_bytes
 
@@ -28,6 +30,8 @@ _IDLE_TIMEOUT = 120.0
 # Seconds after which a stopped child's read is sent to another reader.
 _MAX_IDLE_CHECK_COUNT = 2
 _FORK_RETRY_DELAY = 5.0
+# Of a child: below the replica's event loop, and above a search.
+_NICENESS = 2
 # Of the machine's memory, for what the children do not share with their parent.
 _MAX_MEMORY_SHARE = 0.25
 # Of the parent's memory: what a child counts at least. It copies the pages of Python objects, not of arrays.
@@ -39,7 +43,7 @@ _MAX_LOADED_DIGEST_COUNT = 6
 @dataclass(eq=False)
 class _Reader:
     # None for the parent.
-    worker: ForkedWorker | None = None
+    worker: _Worker | None = None
     # Of the graphs and rosters that it has loaded, oldest first.
     digests: dict[str, None] = field(default_factory=dict)
     is_idle: bool = True
@@ -69,7 +73,8 @@ def _estimate_child_bytes(oldest_pid: int, newest_pid: int) -> int:
 
 
 class ReaderPool:
-    def __init__(self, max_child_count: int = 0) -> None:
+    def __init__(self, max_child_count: int = 0, compute_pool: ForkingPool | None = None) -> None:
+        self._compute_pool = compute_pool
         # It loads a graph on the cores of all readers.
         self._parent_pool = WorkerPool(thread_count=1 + max(max_child_count, 0), niceness=0)
         # The system libraries of macOS are not safe after a fork.
@@ -123,6 +128,8 @@ class ReaderPool:
     ) -> bytes:
         """The caller has taken the parent."""
         try:
+            if digests and digests[-1] not in self._parent.digests:
+                await self._replace_parent(digests[-1], handle_call)
             result = await self._parent_pool.run_task(task, handle_call)
             self._record_digests(digests)
             return result
@@ -134,6 +141,17 @@ class ReaderPool:
             raise
         finally:
             self._release_reader(self._parent)
+
+    async def _replace_parent(self, roster_digest: str, handle_call: CallHandler) -> None:
+        """The previous parent serves its own graphs as a child, until it is idle."""
+        pool = self._compute_pool
+        if pool is None or (worker := await pool.fork_official_worker(roster_digest, handle_call)) is None:
+            return
+        previous = _Reader(self._parent_pool.replace_idle_worker(worker), self._parent.digests, is_idle=False)
+        self._parent.digests = {}
+        if previous.worker:
+            self._children.append(previous)
+            self._release_reader(previous)
 
     def _record_digests(self, digests: tuple[str, ...]) -> None:
         others = [digest for digest in self._parent.digests if digest not in digests]
@@ -198,7 +216,7 @@ class ReaderPool:
             graph, self._shared_graph = self._shared_graph, None
             if graph and graph.digest not in child.digests:
                 graph = None
-            return await self._run_on_parent(messages.ForkReader(socket_path, graph), handle_call)
+            return await self._run_on_parent(messages.ForkReader(socket_path, graph, _NICENESS), handle_call)
 
         child = _Reader(is_idle=False)
         try:

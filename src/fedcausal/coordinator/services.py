@@ -79,7 +79,8 @@ class Services:
         # Searches and exports. A short read never queues behind one of these, or behind a bulk read.
         self.compute_pool = ComputePool(thread_count, _COMPUTE_NICENESS)
         # The event loop and the readers' parent have a core each.
-        self._interactive_readers, self._bulk_readers = ReaderPool(thread_count - 2), ReaderPool()
+        self._interactive_readers = ReaderPool(thread_count - 2, self.compute_pool)
+        self._bulk_readers = ReaderPool()
         self._pools = self.compute_pool, self._interactive_readers, self._bulk_readers
         # Serializes the commits of deletions and of ad-hoc tests, which depend on each other's result.
         self.deletion_lock = asyncio.Lock()

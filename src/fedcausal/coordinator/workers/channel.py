@@ -51,10 +51,10 @@ class Channel:
         # The replica's files are named by their digests. Its first reply shows where they are.
         self._segment_directory: Path | None = None
 
-    def replace_connection(self, connection: socket.socket) -> None:
-        """In a forked child, between two tasks. The child must post no call, since it lacks the thread."""
-        os.dup2(connection.fileno(), self._socket.fileno())
-        self._process_id = os.getpid()
+    def replace_connection(self, connection: socket.socket) -> int:
+        """In a forked child, between two tasks. Return the connection's new descriptor."""
+        self._process_id, self._sender = os.getpid(), ThreadPoolExecutor(1, "channel")
+        return os.dup2(connection.fileno(), self._socket.fileno())
 
     def send_message(self, message: Message, attachment: bytes = b"") -> None:
         self._socket.sendall(messages.encode_frame_head(message, len(attachment)))

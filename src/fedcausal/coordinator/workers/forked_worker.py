@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import tempfile
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
@@ -39,23 +40,19 @@ class ForkedWorker(_Worker):
 
     def __init__(self, pid: int, connection: socket.socket) -> None:
         self._socket, self._process = connection, _ForkedProcess(pid, connection)
-        self._stream, self._has_task = None, False
+        self._stream, self._has_task, self.started_at = None, False, time.monotonic()
         self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
 
     @property
-    def pid(self) -> int:
-        return self._process.pid
-
-    @property
     def is_reusable(self) -> bool:
-        return not self._has_task
+        return not self._has_task and not self._process.has_exited()
 
     def stop(self) -> None:
         self._process.send_signal(signal.SIGKILL)
         (self._stream or self._socket).close()
 
     async def _describe_exit(self) -> messages.WorkerCrashedError:
-        return messages.WorkerCrashedError(f"reader process {self.pid} exited")
+        return messages.WorkerStarvedError(f"forked worker process {self.pid} exited during a task")
 
 
 async def start_forked_worker(run_fork_task: Callable[[str], Awaitable[bytes]]) -> ForkedWorker:
@@ -76,7 +73,7 @@ async def start_forked_worker(run_fork_task: Callable[[str], Awaitable[bytes]]) 
         expected = messages.encode_frame_head(messages.Success(), 0)
         async with asyncio.timeout(_START_TIMEOUT):
             if await loop.sock_recv(connection, len(expected)) != expected:
-                raise ConnectionError(f"reader process {pid} exited at its start")
+                raise ConnectionError(f"forked worker process {pid} exited at its start")
     except BaseException:
         worker.stop()
         raise

@@ -2,37 +2,43 @@
 
 import gc
 import os
+import select
 import socket
-import sys
 import threading
 import warnings
+from collections.abc import Callable
 
 from fedcausal.coordinator.workers.channel import Channel
+from fedcausal.coordinator.workers.messages import ForkReader, Success
 from fedcausal.protocol.errors import UnavailableError
 
-# Below the replica's event loop, and above a search.
-_NICENESS = 2
 
-
-def fork_reader(channel: Channel, socket_path: str) -> bytes:
-    """Return the child's id. The child returns an empty result, with its channel moved to `socket_path`."""
+def fork_worker(channel: Channel, task: ForkReader, serve_channel: Callable[[], None]) -> bytes:
+    """Return the child's id. The child moves `channel` to the task's socket, ends the task, and serves."""
     try:
         with socket.socket(socket.AF_UNIX) as connection, warnings.catch_warnings():
             warnings.filterwarnings("ignore", ".*multi-threaded, use of fork", DeprecationWarning)
-            connection.connect(socket_path)
+            connection.connect(task.socket_path)
             if pid := os.fork():
                 threading.Thread(target=os.waitpid, args=(pid, 0), daemon=True).start()
                 return str(pid).encode()
-            channel.replace_connection(connection)
+            descriptor = channel.replace_connection(connection)
     except OSError as error:
-        raise UnavailableError(f"a reader process cannot start: {error}") from error
-    # A collection would write to every inherited object, and so copy its page.
-    gc.freeze()
-    os.nice(_NICENESS)
-    threading.Thread(target=_exit_with_replica, daemon=True).start()
-    return b""
+        raise UnavailableError(f"a worker process cannot fork: {error}") from error
+    try:
+        # A collection would write to every inherited object, and so copy its page.
+        gc.freeze()
+        os.nice(task.niceness)
+        threading.Thread(target=_exit_with_connection, args=(descriptor,), daemon=True).start()
+        channel.send_message(Success())
+        serve_channel()
+    finally:
+        os._exit(0)
 
 
-def _exit_with_replica() -> None:
-    os.read(sys.stdin.fileno(), 1)
+def _exit_with_connection(descriptor: int) -> None:
+    """The child outlives its parent, but not the replica."""
+    poller = select.poll()
+    poller.register(descriptor, select.POLLHUP)
+    poller.poll()
     os._exit(0)

@@ -9,6 +9,7 @@ import sys
 import threading
 from contextlib import suppress
 
+from fedcausal.runtime.forked_processes import ForkSafeThreadPool
 from fedcausal.runtime.json_logging import configure_json_logging
 from fedcausal.runtime.stack_dumps import enable_stack_dumps
 
@@ -20,14 +21,16 @@ def exit_with_parent() -> None:
     os._exit(0)
 
 
-def serve_tasks(descriptor: int, thread_count: int) -> None:
+def serve_tasks(descriptor: int, thread_count: int, fork_thread: ForkSafeThreadPool) -> None:
     # These take most of a second, so they come after the process is tied to its parent.
     import msgspec
 
     from fedcausal.coordinator.workers.channel import Channel, TaskAbortedError
+    from fedcausal.coordinator.workers.forking import fork_worker
     from fedcausal.coordinator.workers.messages import (
         OTHER_RELEASE_DESCRIPTION,
         Failure,
+        ForkReader,
         Success,
         WorkerCrashedError,
         WorkerStarvedError,
@@ -46,25 +49,31 @@ def serve_tasks(descriptor: int, thread_count: int) -> None:
     gc.freeze()
     channel = Channel(socket.socket(fileno=descriptor))
     runner = TaskRunner(channel, thread_count)
-    while True:
-        try:
-            task = channel.receive_message()
-        except msgspec.ValidationError:
-            return channel.send_message(Failure(WorkerStarvedError.__name__, OTHER_RELEASE_DESCRIPTION))
-        try:
-            result = runner.run_task(task)
-        except (FedcausalError, TaskAbortedError) as error:
-            channel.send_message(encode_failure(error))
-        except (EOFError, ConnectionError):
-            raise
-        except MemoryError:
-            channel.send_message(Failure(WorkerStarvedError.__name__, "ran out of memory"))
-        except Exception as error:
-            logger.exception("task failed", extra={"task": type(task).__name__})
-            description = f"had an internal error: {type(error).__name__}: {error}"
-            channel.send_message(Failure(WorkerCrashedError.__name__, description))
-        else:
-            channel.send_message(Success(), result)
+
+    def serve_channel() -> None:
+        while True:
+            try:
+                task = channel.receive_message()
+            except msgspec.ValidationError:
+                return channel.send_message(Failure(WorkerStarvedError.__name__, OTHER_RELEASE_DESCRIPTION))
+            try:
+                result = runner.run_task(task)
+                if isinstance(task, ForkReader):
+                    result = fork_thread.submit(fork_worker, channel, task, serve_channel).result()
+            except (FedcausalError, TaskAbortedError) as error:
+                channel.send_message(encode_failure(error))
+            except (EOFError, ConnectionError):
+                raise
+            except MemoryError:
+                channel.send_message(Failure(WorkerStarvedError.__name__, "ran out of memory"))
+            except Exception as error:
+                logger.exception("task failed", extra={"task": type(task).__name__})
+                description = f"had an internal error: {type(error).__name__}: {error}"
+                channel.send_message(Failure(WorkerCrashedError.__name__, description))
+            else:
+                channel.send_message(Success(), result)
+
+    serve_channel()
 
 
 def main() -> None:
@@ -72,13 +81,16 @@ def main() -> None:
     # Ctrl-C reaches the whole process group, and the replica stops its workers itself.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_with_parent, daemon=True).start()
+    # On Linux each thread has its own niceness, which it cannot lower. A child gets that of this thread.
+    fork_thread = ForkSafeThreadPool(1, "fork")
+    fork_thread.submit(os.nice, 0).result()
     os.nice(niceness)
     # Imports create only long-lived objects. Scanning them would cost 0.15 s now and 0.1 s in later tasks.
     gc.disable()
     configure_json_logging()
     enable_stack_dumps()
     with suppress(EOFError, ConnectionError):
-        serve_tasks(descriptor, thread_count)
+        serve_tasks(descriptor, thread_count, fork_thread)
 
 
 if __name__ == "__main__":

@@ -189,10 +189,12 @@ class LoadGraph(Message, frozen=True):
 
 
 class ForkReader(Message, frozen=True):
-    """The worker loads what reads of `graph` share, and forks. See `fork_reader`."""
+    """The worker loads what reads of `graph` share, and forks. See `fork_worker`."""
 
     socket_path: str
     graph: GraphReference | None
+    # Of the child, relative to the replica. Only a child's own children add to its niceness.
+    niceness: int = 0
 
 
 class PresentGraph(Message, frozen=True):

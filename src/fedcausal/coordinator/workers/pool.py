@@ -63,6 +63,10 @@ class _Worker:
         self._max_idle_check_count = liveness.MAX_IDLE_CHECK_COUNT
 
     @property
+    def pid(self) -> int:
+        return self._process.pid
+
+    @property
     def is_reusable(self) -> bool:
         return not self._has_task and self._process.poll() is None
 
@@ -176,11 +180,23 @@ class WorkerPool:
         if isinstance(task, messages.DeriveRound | messages.RunSearch):
             async with self._preparation_lock:
                 pass
+        return await self._run_on_worker(await self._take_worker(task, handle_call), task, handle_call)
+
+    def replace_idle_worker(self, worker: _Worker) -> _Worker | None:
+        """Return the previous one, which the caller must stop."""
+        self._discard_dead_workers()
+        previous = self._idle.pop() if self._idle else None
+        self._idle.append(worker)
+        return previous
+
+    async def _take_worker(self, task: Task, handle_call: CallHandler) -> _Worker:
         self._discard_dead_workers()
         try:
-            worker = self._idle.pop() if self._idle else _Worker(self._thread_count, self._niceness)
+            return self._idle.pop() if self._idle else _Worker(self._thread_count, self._niceness)
         except OSError as error:
             raise WorkerStarvedError(f"a worker process cannot start: {error}") from error
+
+    async def _run_on_worker(self, worker: _Worker, task: Task, handle_call: CallHandler) -> bytes:
         self._busy.add(worker)
         try:
             check_count = liveness.MAX_IDLE_CHECK_COUNT << min(self._starvation_count, 4)

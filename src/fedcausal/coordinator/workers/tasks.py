@@ -18,7 +18,6 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.channel import Channel, ReplicaAnswerSource, check_test_code_version
 from fedcausal.coordinator.workers.concurrent_tests import agrees_with_log
 from fedcausal.coordinator.workers.following import FollowedTests
-from fedcausal.coordinator.workers.forking import fork_reader
 from fedcausal.coordinator.workers.separation_index import SeparationIndex
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
@@ -154,12 +153,8 @@ class TaskRunner:
                 return msgspec.json.encode(SeparationPage(graph.search_id, count, concealed))
             case messages.ConcealGraph(graph):
                 return encode_graph(self._conceal_graph(graph))
-            case messages.LoadGraph(graph):
-                self._load_shared_data(graph)
-            case messages.ForkReader(socket_path, shared_graph):
-                if shared_graph:
-                    self._load_shared_data(shared_graph)
-                return fork_reader(self._channel, socket_path)
+            case messages.LoadGraph() | messages.ForkReader() if task.graph:
+                self._load_shared_data(task.graph)
             case messages.PresentGraph():
                 return self._present_graph(task)
             case messages.ExportGraph(graph, options):

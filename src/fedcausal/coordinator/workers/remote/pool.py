@@ -13,8 +13,8 @@ from typing import Any
 import msgspec
 
 from fedcausal.coordinator.workers import messages
+from fedcausal.coordinator.workers.forking_pool import ForkingPool
 from fedcausal.coordinator.workers.messages import WorkerCrashedError, WorkerStarvedError
-from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.coordinator.workers.remote.credential import PoolCredential, read_pool_credential
 from fedcausal.coordinator.workers.remote.session import PoolStatus, require_dask
 from fedcausal.coordinator.workers.streams import BUFFER_BYTES, CallHandler, FrameStream, drive_task
@@ -42,7 +42,7 @@ def may_run_remotely(task: messages.Task) -> bool:
     return False
 
 
-class ComputePool(WorkerPool):
+class ComputePool(ForkingPool):
     """Callers cannot tell where a task runs. A lost machine raises what a killed local worker raises."""
 
     def __init__(self, thread_count: int, niceness: int) -> None:
