@@ -29,7 +29,13 @@ class ForkSafeThreadPool(ThreadPoolExecutor):
 
     def __init__(self, thread_count: int, name: str) -> None:
         super().__init__(thread_count, name)
-        self._process_id = os.getpid()
+        self._process_id, self._arguments = os.getpid(), (thread_count, name)
+
+    def restart_threads(self) -> None:
+        """Let a forked process use threads of its own."""
+        if os.getpid() != self._process_id:
+            super().__init__(*self._arguments)
+            self._process_id = os.getpid()
 
     def submit(self, function: Callable[..., ResultT], /, *arguments: Any, **options: Any) -> Future[ResultT]:
         if os.getpid() == self._process_id:
@@ -56,12 +62,14 @@ class ForkedMap(Generic[ItemT, ResultT]):
         items: Sequence[ItemT],
         process_count: int,
         stall_timeout: float = 60.0,
+        niceness: int = 0,
     ) -> None:
         """With a `process_count` under 2, the caller computes every item.
 
         After `stall_timeout` seconds without a result, the children count as stopped or deadlocked.
         """
         self._function, self._items, self._stall_timeout = function, items, stall_timeout
+        self._niceness = niceness
         self._process_count = min(process_count, len(items)) if process_count > 1 else 0
         self._result_files: dict[BaseProcess, IO[bytes]] = {}
         self._stack = ExitStack()
@@ -111,6 +119,7 @@ class ForkedMap(Generic[ItemT, ResultT]):
             signal.signal(signal.SIGINT, signal.SIG_IGN)
             # A collection would write to every inherited object, and so copy its page.
             gc.freeze()
+            os.nice(self._niceness)
             threading.Thread(target=_exit_with_parent, daemon=True).start()
             while encoded_index := os.read(index_descriptor, _INDEX_BYTES):
                 index = int.from_bytes(encoded_index)

@@ -274,6 +274,7 @@ class BundleReader:
 
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._kept_members: dict[str, bytes] = {}
         try:
             self._archive = zipfile.ZipFile(path)
         except (OSError, zipfile.BadZipFile, NotImplementedError) as error:
@@ -294,7 +295,15 @@ class BundleReader:
             name for name in self._archive.namelist() if name.startswith(prefix) and name[-1:] != "/"
         )
 
-    def read_member(self, name: str) -> bytes:
+    def read_member(self, name: str, keeps_content: bool = False) -> bytes:
+        """With `keeps_content`, the next call for `name` returns the same bytes without reading them."""
+        if (content := self._kept_members.pop(name, None)) is None:
+            content = self._decompress_member(name)
+        if keeps_content:
+            self._kept_members[name] = content
+        return content
+
+    def _decompress_member(self, name: str) -> bytes:
         try:
             if self._archive.getinfo(name).file_size > _MAX_MEMBER_SIZE:
                 raise InputError(f"{name} in {self._path} is larger than {_MAX_MEMBER_SIZE} bytes")

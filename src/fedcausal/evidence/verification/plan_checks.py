@@ -14,7 +14,7 @@ from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import format_count, join_names
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.protocol.answers import AnswerKey
-from fedcausal.protocol.plans import PLAN_ROUND_COUNT, extend_plan, iterate_derivations
+from fedcausal.protocol.plans import extend_plan, iterate_derivations
 from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkedMap
@@ -37,6 +37,7 @@ def start_plan_check(
     contents: Mapping[str, bytes],
     withheld_sites: Collection[str],
     cache: EngineCache,
+    process_count: int,
 ) -> Iterator[Callable[[], Check]]:
     """Yield a function that waits for the check. Other processes derive the rounds meanwhile.
 
@@ -60,7 +61,9 @@ def start_plan_check(
 
     def list_problems(derivation: tuple[Roster, PlanRound]) -> list[str]:
         sources, plan_round = derivation
-        content = derive_plan_round(sources, CheckedAnswers(bodies, sources, contents), cache=cache)
+        source = CheckedAnswers(bodies, sources, contents)
+        cache.load_engine(sources, source).pool.restart_threads()
+        content = derive_plan_round(sources, source, cache=cache)
         if extend_plan(sources, content).rounds[-1] == plan_round:
             return []
         return [f"plan round {plan_round.content_digest} does not follow from the answers of its sources"]
@@ -73,7 +76,6 @@ def start_plan_check(
     earlier_rounds = [item for item in roster.plan_rounds.values() if not item.is_derivable]
     if earlier_rounds:
         summary = describe_plan_release(earlier_rounds[0])
-    process_count = PLAN_ROUND_COUNT if should_fork_checks(roster) else 1
     with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
         yield lambda: build_check(
             "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)

@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.bundle_signing import verify_cohort
@@ -12,11 +14,11 @@ from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import join_names, join_some_names
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
+from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import describe_extraction, find_study_mismatch
 from fedcausal.protocol.plans import collect_cohorts
-from fedcausal.protocol.queries import CountQuery
+from fedcausal.protocol.queries import CountQuery, Query
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.transport.credentials import verify_signature
 
@@ -95,11 +97,16 @@ def check_signatures(
     cohorts = {key: cohort for key, (cohort, _) in collect_cohorts(roster).items()}
     bodies: dict[AnswerKey, bytes] = {}
     problems, seen_keys = [], set()
+    # By the identity of a query, which the answers to a round share: the query, and its canonical form.
+    queries: dict[int, tuple[Query, Any]] = {}
     for answer in answers:
         cohort_key = answer.key.site, answer.key.cohort_id
         seen_keys.add(answer.key)
+        if id(query := answer.key.query) not in queries:
+            queries[id(query)] = query, msgspec.Raw(encode_canonical(query))
+        signed_content = encode_signed_content(replace(answer.key, query=queries[id(query)][1]), answer.body)
         try:
-            _check_answer(answer, public_keys.get(cohort_key), cohorts.get(cohort_key))
+            _check_answer(answer, signed_content, public_keys.get(cohort_key), cohorts.get(cohort_key))
             if bodies.setdefault(answer.key, answer.body) != answer.body:
                 raise InputError("it appears twice, with different values")
         except InputError as error:
@@ -114,14 +121,16 @@ def check_signatures(
     return build_check("signatures", summary, problems, is_partial=bool(withheld_sites)), bodies
 
 
-def _check_answer(answer: SignedAnswer, public_key: bytes | None, cohort: RosterCohort | None) -> None:
+def _check_answer(
+    answer: SignedAnswer, signed_content: bytes, public_key: bytes | None, cohort: RosterCohort | None
+) -> None:
     """The body's form is checked when a test reads it, as in the cluster."""
     check_format_version("it", answer.format_version, ANSWER_FORMAT_VERSION)
     if cohort is None:
         raise InputError("its cohort is not in the roster")
     if public_key is None:
         raise InputError("the bundle has no key for its cohort")
-    if not verify_signature(public_key, answer.signature, encode_signed_content(answer.key, answer.body)):
+    if not verify_signature(public_key, answer.signature, signed_content):
         raise InputError("its signature does not match: the answer or the key was altered")
     if isinstance(answer.key.query, CountQuery):
         arrays = decode_arrays(answer.body)

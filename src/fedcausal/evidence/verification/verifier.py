@@ -1,12 +1,14 @@
 """`fedcausal verify`: from the sites' signatures, through the plan and every test, to the published graph."""
 
 import math
+import operator
 import re
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
-from functools import cached_property
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Literal
 
@@ -45,9 +47,10 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import FedcausalError, InputError
 from fedcausal.protocol.graph_document import GraphDocument, encode_graph
-from fedcausal.protocol.plans import is_complete
+from fedcausal.protocol.plans import PLAN_ROUND_COUNT, is_complete
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
+from fedcausal.runtime.bounded_map import FEW_THREAD_COUNT
 from fedcausal.runtime.forked_processes import ForkedMap
 
 _MEMBER_NAME = re.compile(
@@ -55,6 +58,7 @@ _MEMBER_NAME = re.compile(
     r"|explanations\.msgpack"
 )
 
+_EXPLANATION_NICENESS = 10
 
 Outcome = Literal["verified", "consistent", "incomplete", "failed"]
 
@@ -149,12 +153,17 @@ def _check_members(bundle: BundleReader) -> Check:
         if not _MEMBER_NAME.fullmatch(name)
         and (name, bundle.manifest.format_version) != (SEARCH_INPUTS_NAME, 1)
     ]
-    for name, digest in digests.items():
+
+    def find_problem(name: str) -> str:
         try:
-            if compute_digest(bundle.read_member(name)) != digest:
-                problems.append(f"{name} does not match its digest in the manifest")
+            content = bundle.read_member(name, keeps_content=bool(_MEMBER_NAME.fullmatch(name)))
         except InputError as error:
-            problems.append(str(error))
+            return str(error)
+        is_intact = compute_digest(content) == digests[name]
+        return "" if is_intact else f"{name} does not match its digest in the manifest"
+
+    with ThreadPoolExecutor(FEW_THREAD_COUNT) as pool:
+        problems += filter(None, pool.map(find_problem, digests))
     return build_check("files", f"{len(digests)} files match the manifest", problems)
 
 
@@ -216,31 +225,39 @@ class _Verifier:
         steps["replay"] = self._check_replay
         if self._bundle.list_members(layout.FIT_PREFIX):
             steps["fits"] = self._check_fits
-        process_count = 2 if not self._limits and should_fork_checks(self._roster) else 1
+        process_count = PLAN_ROUND_COUNT if not self._limits and should_fork_checks(self._roster) else 1
+        if process_count > 1:
+            # The check that needs a missing or malformed input reports it.
+            with suppress(FedcausalError):
+                _ = self._inspector.has_families
+        test_steps = [partial(_run_step, "tests", self._check_tests)]
+        explanation_steps = [partial(_run_step, "explanations", self._check_explanations)]
+        explanation_steps *= self._explanations is not None
         with ExitStack() as stack:
-            # Both fork, so they start before the other steps have threads.
+            # All of these fork, so they start while the engine's threads are idle.
             if is_recomputable(self._roster):
                 plan_check = start_plan_check(
-                    self._roster, self._bodies, self._contents, self._withheld_sites, self._engines
+                    self._roster,
+                    self._bodies,
+                    self._contents,
+                    self._withheld_sites,
+                    self._engines,
+                    process_count,
                 )
                 self._wait_for_plan = stack.enter_context(plan_check)
-            with ForkedMap(self._recompute_results, [True], process_count, math.inf) as recomputing:
-                checks = [_run_step(name, step) for name, step in steps.items()]
-                # Explanations rely on a well-formed graph.
-                if all(check.outcome != "failed" for check in checks):
-                    [(test_check, *later_checks)] = recomputing.collect_results()
-                else:
-                    test_check, *later_checks = self._recompute_results(has_valid_graph=False)
+            # Only the explanations can use every core, so they yield to the other checks.
+            testing, explaining = (
+                stack.enter_context(ForkedMap(operator.call, own_steps, process_count, math.inf, niceness))
+                for own_steps, niceness in ((test_steps, 0), (explanation_steps, _EXPLANATION_NICENESS))
+            )
+            checks = [_run_step(name, step) for name, step in steps.items()]
+            checks = [*testing.collect_results(), *checks]
+            # Explanations rely on a well-formed graph and tests, so otherwise their result is discarded.
+            if all(check.outcome != "failed" for check in checks):
+                checks += explaining.collect_results()
             if is_recomputable(self._roster):
                 yield _run_step("plan", self._check_plan)
-        yield from (test_check, *checks, *later_checks)
-
-    def _recompute_results(self, has_valid_graph: bool) -> list[Check]:
-        """Return the check of the tests, and that of the explanations if all that they rely on is valid."""
-        checks = [_run_step("tests", self._check_tests)]
-        if has_valid_graph and checks[0].outcome != "failed" and self._explanations is not None:
-            checks.append(_run_step("explanations", self._check_explanations))
-        return checks
+        yield from checks
 
     def check_graph_copy(self, path: Path) -> Check:
         is_same = path.read_bytes() == self._bundle.read_member(layout.GRAPH_NAME)
@@ -346,6 +363,8 @@ class _Verifier:
     def _check_tests(self) -> Check:
         if not is_recomputable(self._roster):
             return Check("tests", "skipped", describe_release(self._roster))
+        if self._inspector.roster.sites:
+            self._inspector.load_engine().pool.restart_threads()
         return check_tests(self._segments, self._inspector, self._concealment, self._withheld_sites)
 
     def _check_fits(self) -> Check:
