@@ -1,15 +1,17 @@
 """One parallel pass over a table, in bounded memory."""
 
 import math
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from functools import partial
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 from typing import Protocol, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
+from fedcausal.ingest.packed import PackedBlock, read_packed_block
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable, Column
+from fedcausal.runtime.bounded_map import map_bounded
 from fedcausal.runtime.cores import count_usable_cores
 
 DEFAULT_THREAD_COUNT = 4
@@ -17,8 +19,8 @@ DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 12
 # Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
 _MAX_PENDING_VALUE_COUNT = 60_000_000
-# Each thread beyond DEFAULT_THREAD_COUNT raises that bound by this.
-_THREAD_VALUE_COUNT = 30_000_000
+# With 3 threads or more, the bound is this for each.
+_THREAD_VALUE_COUNT = 22_500_000
 # A block of text has fewer rows where a full one would exceed this.
 _MAX_BLOCK_BYTE_COUNT = 64 << 20
 
@@ -59,30 +61,47 @@ def map_blocks(
         columns = read_block()
         return [function(columns)] if columns and len(columns[0]) else []
 
-    max_value_count = _MAX_PENDING_VALUE_COUNT + _THREAD_VALUE_COUNT * max(
-        0, thread_count - DEFAULT_THREAD_COUNT
-    )
-    max_pending_count = max(1, max_value_count // (BLOCK_ROW_COUNT * max(1, len(names))))
-    pending: deque[Future[list[Result]]] = deque()
+    for results in map_in_order(process_block, readers, thread_count, len(names)):
+        yield from results
+
+
+def map_packed_blocks(
+    function: Callable[[PackedBlock], Result], table: CohortTable, variable_names: Sequence[str]
+) -> Iterator[Result]:
+    """Like `map_blocks` on the threads of `count_pass_threads`, without decoding the blocks."""
+
+    def process_block(block_index: int) -> list[Result]:
+        block = read_packed_block(table, block_index, variable_names)
+        return [function(block)] if block.row_count else []
+
+    block_indices = range(table.block_count)
+    for results in map_in_order(process_block, block_indices, count_pass_threads(), len(variable_names)):
+        yield from results
+
+
+def map_in_order(
+    function: Callable[[Item], Result], items: Iterable[Item], thread_count: int, column_count: int
+) -> Iterator[Result]:
+    """Each item takes the memory of a block with `column_count` columns."""
+    max_value_count = max(_MAX_PENDING_VALUE_COUNT, _THREAD_VALUE_COUNT * thread_count)
+    max_pending_count = max(1, max_value_count // (BLOCK_ROW_COUNT * max(1, column_count)))
     with ThreadPoolExecutor(thread_count) as executor:
-        for reader in readers:
-            pending.append(executor.submit(process_block, reader))
-            if len(pending) >= min(thread_count + 1, max_pending_count):
-                yield from pending.popleft().result()
-        while pending:
-            yield from pending.popleft().result()
+        yield from map_bounded(executor, function, items, min(thread_count + 1, max_pending_count))
 
 
 def sample_rows(table: CohortTable, variable_names: Sequence[str]) -> list[Column]:
     """Return about one block of rows, drawn from all blocks of a table that has rows. The draw is fixed."""
     share = BLOCK_ROW_COUNT / table.row_count
 
-    def sample_block(columns: list[Column]) -> list[Column]:
-        row_count = len(columns[0])
-        indices = np.sort(np.random.default_rng(0).permutation(row_count)[: math.ceil(share * row_count)])
-        return [column.take(indices) for column in columns]
+    @cache
+    def draw_rows(row_count: int) -> NDArray[np.uint16]:
+        rows = np.random.default_rng(0).permutation(row_count)[: math.ceil(share * row_count)]
+        return np.sort(rows).astype(np.uint16)
 
-    samples = map_blocks(sample_block, table, DEFAULT_THREAD_COUNT, variable_names)
+    def sample_block(block: PackedBlock) -> list[Column]:
+        return block.select_rows(draw_rows(block.row_count)).unpack_columns()
+
+    samples = map_packed_blocks(sample_block, table, variable_names)
     return [np.concatenate(pieces) for pieces in zip(*samples, strict=True)]
 
 

@@ -40,7 +40,7 @@ def mix_bits(state: np.uint64) -> np.uint64:
 
 
 @compile_subroutine
-def _canonicalize_word(word: np.uint64) -> np.uint64:
+def canonicalize_word(word: np.uint64) -> np.uint64:
     """Take the bits of a float32. Negative zero is zero, and all NaN bit patterns are one missing value."""
     magnitude = word & np.uint64(0x7FFFFFFF)
     word = np.uint64(0) if magnitude == 0 else word
@@ -50,7 +50,7 @@ def _canonicalize_word(word: np.uint64) -> np.uint64:
 @compile_subroutine
 def _absorb_column(first_lane: NDArray[np.uint64], second_lane: NDArray[np.uint64], words: Column) -> None:
     for row in range(len(words)):
-        word = _canonicalize_word(np.uint64(words[row]))
+        word = canonicalize_word(np.uint64(words[row]))
         first_lane[row] = mix_bits(first_lane[row] + word)
         second_lane[row] = mix_bits(second_lane[row] ^ word)
 
@@ -104,7 +104,7 @@ def _hash_packed_columns(addresses: NDArray[np.intp], row_count: int) -> NDArray
             else:
                 values = numba.carray(pointer, count, np.uint32)
                 for row in range(count):
-                    words[row] = words[row] << np.uint64(32) | _canonicalize_word(np.uint64(values[row]))
+                    words[row] = words[row] << np.uint64(32) | canonicalize_word(np.uint64(values[row]))
             word_size += size
             if index + 1 == len(addresses) or word_size + addresses[index + 1, 1] > 8:
                 for row in range(count):

@@ -43,6 +43,9 @@ class PackedBlock(NamedTuple):
         _select_items(layouts, self.row_count, rows, buffer)
         return PackedBlock(len(rows), layouts, [*self.buffers, buffer])
 
+    def unpack_column(self, index: int) -> Column:
+        return self._replace(layouts=self.layouts[index : index + 1]).unpack_columns()[0]
+
     def unpack_columns(self) -> list[Column]:
         """Return what `CohortTable.read_block` does."""
         is_discrete = self.layouts["is_discrete"].tolist()
@@ -95,23 +98,28 @@ def read_transformed_block(
 
 @compile_kernel
 def _unpack_columns(layouts: NDArray[np.void], codes: NDArray[np.uint8], words: NDArray[np.uint32]) -> None:
-    discrete_count, row_count = 0, codes.shape[1]
+    discrete_count = 0
     for index in range(len(layouts)):
-        layout, pointer = layouts[index], convert_address(layouts[index].address)
-        if layout.is_discrete:
-            _decode_levels(layout, codes[discrete_count])
+        if layouts[index].is_discrete:
+            decode_levels(layouts[index], codes[discrete_count])
             discrete_count += 1
-            continue
-        output = words[index - discrete_count]
-        values = numba.carray(convert_address(layout.value_address), layout.value_count, np.uint32)
-        if layout.bit_width == 8:
-            _gather_items(values, numba.carray(pointer, row_count, np.uint8), output)
-        elif layout.bit_width == 16:
-            _gather_items(values, numba.carray(pointer, row_count, np.uint16), output)
         else:
-            items = numba.carray(pointer, row_count, np.uint32)
-            for row in range(row_count):
-                output[row] = items[row]
+            decode_words(layouts[index], words[index - discrete_count])
+
+
+@compile_shared_subroutine
+def decode_words(layout: Any, words: NDArray[np.uint32]) -> None:
+    """Write the bits of a continuous column's float32 values."""
+    pointer = convert_address(layout.address)
+    values = numba.carray(convert_address(layout.value_address), layout.value_count, np.uint32)
+    if layout.bit_width == 8:
+        _gather_items(values, numba.carray(pointer, len(words), np.uint8), words)
+    elif layout.bit_width == 16:
+        _gather_items(values, numba.carray(pointer, len(words), np.uint16), words)
+    else:
+        items = numba.carray(pointer, len(words), np.uint32)
+        for row in range(len(words)):
+            words[row] = items[row]
 
 
 @compile_kernel
@@ -150,12 +158,12 @@ def get_byte_items(layout: Any, scratch: NDArray[np.uint8]) -> NDArray[np.uint8]
     """
     if layout.bit_width == 8 and not layout.code_offset:
         return numba.carray(convert_address(layout.address), len(scratch), np.uint8)
-    _decode_levels(layout, scratch)
+    decode_levels(layout, scratch)
     return scratch
 
 
 @compile_shared_subroutine
-def _decode_levels(layout: Any, codes: NDArray[np.uint8]) -> None:
+def decode_levels(layout: Any, codes: NDArray[np.uint8]) -> None:
     """Byte i of the items holds rows i, i + byte_count and so on, where byte_count is a multiple of 8.
 
     The 8 bytes of a word are decoded together. LLVM would give each byte a 64-bit lane of its own.

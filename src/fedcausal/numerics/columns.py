@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 from fedcausal.numerics.kernels import compile_cached
 
+_DTYPES = {np.dtype(np.uint8), np.dtype(np.float32)}
+
 
 def list_addresses(columns: Sequence[NDArray[Any]]) -> NDArray[np.intp]:
     """Return each column's address and item size, so that one call of a kernel can read all columns.
@@ -19,7 +21,7 @@ def list_addresses(columns: Sequence[NDArray[Any]]) -> NDArray[np.intp]:
     caller must keep `columns` alive.
     """
     for column in columns:
-        is_supported = column.dtype in (np.uint8, np.float32) and column.flags.c_contiguous
+        is_supported = column.dtype in _DTYPES and column.flags.c_contiguous
         if not is_supported or column.shape != (len(columns[0]),):
             raise ValueError(
                 f"expected contiguous uint8 or float32 columns of length {len(columns[0])}, but one has "

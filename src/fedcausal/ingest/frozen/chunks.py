@@ -13,6 +13,7 @@ import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.ingest.buffers import allocate_array
 from fedcausal.ingest.digest import mix_bits
 from fedcausal.ingest.packed import LAYOUT_DTYPE, MAX_VALUE_COUNT, PackedBlock
 from fedcausal.ingest.table import Column
@@ -34,26 +35,30 @@ _pread = numba.types.ExternalFunction(
 
 def encode_chunks(columns: Sequence[Column]) -> tuple[Bytes, NDArray[np.uint64]]:
     """Return the columns' chunks in one array, and the size and checksum of each."""
-    return _encode_chunks(list_addresses(columns), len(columns[0]))
+    # Only the pages that are written take memory. A table of values can enlarge a short column.
+    addresses, row_count = list_addresses(columns), len(columns[0])
+    capacity = sum(
+        _HEADER_SIZE + 8 + row_count * (1 if size == 1 else 6) for size in addresses[:, 1].tolist()
+    )
+    content, chunk_index = allocate_array((capacity,), np.uint8), np.empty((len(columns), 2), np.uint64)
+    size = _encode_chunks(addresses, row_count, content, chunk_index)
+    return content[:size], chunk_index
 
 
 @compile_cached()
-def _encode_chunks(addresses: NDArray[np.intp], row_count: int) -> tuple[Bytes, NDArray[np.uint64]]:
-    chunks, chunk_index, size = [], np.empty((len(addresses), 2), np.uint64), 0
+def _encode_chunks(
+    addresses: NDArray[np.intp], row_count: int, content: Bytes, chunk_index: NDArray[np.uint64]
+) -> int:
+    size = 0
     for index in range(len(addresses)):
         pointer = convert_address(addresses[index, 0])
         if addresses[index, 1] == 1:
-            chunk = _encode_codes(numba.carray(pointer, row_count, np.uint8))
+            chunk = _encode_codes(numba.carray(pointer, row_count, np.uint8), content[size:])
         else:
-            chunk = _encode_words(numba.carray(pointer, row_count, np.uint32))
+            chunk = _encode_words(numba.carray(pointer, row_count, np.uint32), content[size:])
         chunk_index[index, 0], chunk_index[index, 1] = len(chunk), _compute_checksum(chunk)
-        chunks.append(chunk.view(np.uint64))
-        size += len(chunk) // 8
-    content, start = np.empty(size, np.uint64), 0
-    for words in chunks:
-        _copy_values(words, content[start:])
-        start += len(words)
-    return content.view(np.uint8), chunk_index
+        size += len(chunk)
+    return size
 
 
 def read_chunks(
@@ -64,7 +69,8 @@ def read_chunks(
     Stops before the first chunk that is unreadable or altered. All the work is one call without the
     interpreter lock: handing the lock over for every chunk made 8 threads slower than one.
     """
-    buffer, layouts = np.empty(int(locations[:, 1].sum()), np.uint8), np.zeros(len(locations), LAYOUT_DTYPE)
+    buffer = allocate_array((int(locations[:, 1].sum()),), np.uint8)
+    layouts = np.zeros(len(locations), LAYOUT_DTYPE)
     valid_count = _read_chunks(descriptor, locations, is_discrete, buffer, layouts)
     return PackedBlock(row_count, layouts[:valid_count], [buffer])
 
@@ -94,7 +100,7 @@ def _read_chunks(
     return len(locations)
 
 
-@numba.njit
+@compile_shared_subroutine
 def _compute_checksum(chunk: Bytes) -> np.uint64:
     """Any change within one 64-bit word changes the sum; other damage escapes with probability 2**-64."""
     words = chunk.view(np.uint64)
@@ -104,15 +110,18 @@ def _compute_checksum(chunk: Bytes) -> np.uint64:
     return checksum
 
 
-@numba.njit
-def _allocate_chunk(bit_width: int, parameter: int, content_size: int) -> Bytes:
-    chunk = np.zeros(_HEADER_SIZE + (content_size + 7) // 8 * 8, np.uint8)
+@compile_shared_subroutine
+def _start_chunk(buffer: Bytes, bit_width: int, parameter: int, content_size: int) -> Bytes:
+    """Return the start of `buffer`, with a header and zeros."""
+    chunk = buffer[: _HEADER_SIZE + (content_size + 7) // 8 * 8]
+    for index in range(len(chunk)):
+        chunk[index] = 0
     chunk.view(np.uint32)[0], chunk.view(np.uint32)[1] = bit_width, parameter
     return chunk
 
 
 @compile_shared_subroutine
-def _encode_codes(codes: Bytes) -> Bytes:
+def _encode_codes(codes: Bytes, buffer: Bytes) -> Bytes:
     """Byte i holds rows i, i + byte_count, i + 2 * byte_count and so on, so that the loops vectorize."""
     # Adding 1 wraps the missing code, 255, to 0, next to the first level.
     least, greatest = np.uint8(255), np.uint8(0)
@@ -123,7 +132,7 @@ def _encode_codes(codes: Bytes) -> Bytes:
     while (int(greatest) - int(least)) >> bit_width:
         bit_width *= 2
     offset = (int(least) + 255) % 256
-    chunk = _allocate_chunk(bit_width, offset, (len(codes) * bit_width + 7) // 8)
+    chunk = _start_chunk(buffer, bit_width, offset, (len(codes) * bit_width + 7) // 8)
     packed = chunk[_HEADER_SIZE:]
     for plane_index in range(8 // bit_width):
         plane = codes[plane_index * len(packed) : (plane_index + 1) * len(packed)]
@@ -134,14 +143,14 @@ def _encode_codes(codes: Bytes) -> Bytes:
 
 
 @compile_shared_subroutine
-def _encode_words(words: Words) -> Bytes:
+def _encode_words(words: Words, buffer: Bytes) -> Bytes:
     distinct, indices = _index_words(words)
     if len(distinct) == 0:
-        chunk = _allocate_chunk(32, 0, 4 * len(words))
+        chunk = _start_chunk(buffer, 32, 0, 4 * len(words))
         _copy_values(words, chunk[_HEADER_SIZE:].view(np.uint32))
         return chunk
     bit_width = 8 if len(distinct) <= 256 else 16
-    chunk = _allocate_chunk(bit_width, len(distinct), 4 * len(distinct) + len(words) * bit_width // 8)
+    chunk = _start_chunk(buffer, bit_width, len(distinct), 4 * len(distinct) + len(words) * bit_width // 8)
     _copy_values(distinct, chunk[_HEADER_SIZE:].view(np.uint32))
     stored_indices = chunk[_HEADER_SIZE + 4 * len(distinct) :]
     if bit_width == 8:
@@ -158,7 +167,7 @@ def _copy_values(source: Column, destination: Column) -> None:
         destination[index] = source[index]
 
 
-@numba.njit
+@compile_shared_subroutine
 def _index_words(words: Words) -> tuple[Words, Column]:
     """Return the distinct words and each row's index among them, or no words if there are too many."""
     # An open-addressing table of indices into `distinct`, counted from 1.

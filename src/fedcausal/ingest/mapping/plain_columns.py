@@ -12,6 +12,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from fedcausal.ingest.buffers import allocate_array
 from fedcausal.ingest.table import Column
 from fedcausal.numerics.columns import convert_address
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine
@@ -52,8 +53,8 @@ def convert_plain_columns(
             bounds.append((rule.lower, rule.upper))
     if indices:
         discrete_count = sum(layout[-1] > 0 for layout in layouts)
-        codes = np.empty((discrete_count, row_count), np.uint8)
-        numbers = np.empty((len(indices) - discrete_count, row_count), np.float32)
+        codes = allocate_array((discrete_count, row_count), np.uint8)
+        numbers = allocate_array((len(indices) - discrete_count, row_count), np.float32)
         is_valid = _convert_columns(np.array(layouts, np.intp), np.array(bounds, np.float32), codes, numbers)
         code_rows, number_rows = iter(codes), iter(numbers)
         for index, layout, flag in zip(indices, layouts, is_valid.tolist(), strict=True):

@@ -13,6 +13,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, BlockReader, group_into_blocks, weigh_rows
+from fedcausal.ingest.buffers import allocate_array
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.mapping.columns import ColumnMatcher
@@ -75,6 +76,10 @@ def _combine_chunks(chunks: pa.ChunkedArray) -> pa.Array:
     return chunks.combine_chunks()
 
 
+def _join_pieces(pieces: Sequence[Column]) -> Column:
+    return np.concatenate(pieces, out=allocate_array((sum(map(len, pieces)),), pieces[0].dtype))
+
+
 Block = list[tuple[MatchedPart, RowRange]]
 
 
@@ -98,6 +103,8 @@ class MappedSource:
             name for index, name in enumerate(parts[0].column_names) if index not in used_columns
         )
         self._get_converter: Callable[[str, NumberFormat, int], Converter] = cache(self._create_converter)
+        # The rows of the latest complete `iterate_block_readers`, with those that are no records.
+        self.scanned_row_count: int | None = None
         self._lock = threading.Lock()
         self._indexed_table: CohortTable | None = None
 
@@ -130,11 +137,15 @@ class MappedSource:
         return MappedSource(self._origin, parts, build_dictionary(variables, dates=dates), self.mapping)
 
     def iterate_block_readers(self) -> Iterator[BlockReader]:
-        return (partial(self._read_records, block) for block in self._iterate_blocks())
+        row_count = 0
+        for block in self._iterate_blocks():
+            row_count += sum(rows.row_count for _, rows in block)
+            yield partial(self._read_records, block)
+        self.scanned_row_count = row_count
 
     def convert_block(self, block: Block, variable_names: Sequence[str]) -> list[Column]:
         pieces = [self._convert_rows(matched, rows, variable_names) for matched, rows in block]
-        columns = pieces[0] if len(pieces) == 1 else [np.concatenate(p) for p in zip(*pieces, strict=True)]
+        columns = pieces[0] if len(pieces) == 1 else list(map(_join_pieces, zip(*pieces, strict=True)))
         for column in columns:
             column.flags.writeable = False
         return columns

@@ -4,7 +4,6 @@ The hashes stay at the site and never enter an answer. They have 64 bits: two of
 patients are mistaken for one with probability 7e-5, which refuses the cohort and leaks nothing.
 """
 
-import hashlib
 import re
 import struct
 import uuid
@@ -19,10 +18,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
+from fedcausal.ingest.blocks import count_pass_threads, map_in_order
 from fedcausal.ingest.errors import CorruptCohortError, DataError
 from fedcausal.ingest.mapping.conversion import format_value, is_text_type, list_values
 from fedcausal.ingest.mapping.short_numbers import count_significand_bits
+from fedcausal.ingest.sources.part import RowRange
 from fedcausal.ingest.sources.source import MappedSource, MatchedPart
+from fedcausal.ingest.validation.keyed_hashes import hash_texts
 from fedcausal.ingest.validation.rounded_identifiers import RoundingDetector
 from fedcausal.protocol.encoding import check_format_version
 from fedcausal.protocol.files import write_atomically
@@ -50,10 +52,13 @@ _FORMATTED_INTEGER = rf"""^([1-9][0-9]{{0,2}}({THOUSANDS_SEPARATOR}[0-9]{{3}})+(
 _CONTROL_CHARACTER = re.compile(r"[\x00-\x08\x0e-\x1f]")
 
 
-def hash_identifiers(source: MappedSource, key: bytes) -> Hashes:
-    """Return the sorted hashes of the mapping's patient_id; raise if one is empty, rounded or repeated."""
+def hash_identifiers(source: MappedSource, key: bytes, record_count: int | None = None) -> Hashes:
+    """Return the sorted hashes of the mapping's patient_id; raise if one is empty, rounded or repeated.
+
+    `record_count` is that of a frozen copy of `source`. It saves time if it shows that every row is a record.
+    """
     columns = [(part, part.identifier_column) for part in source.parts if part.identifier_column is not None]
-    return _hash_distinct_values(source, columns, key, is_declared=True)
+    return _hash_distinct_values(source, columns, key, record_count, is_declared=True)
 
 
 def hash_earlier_spellings(source: MappedSource, key: bytes, includes_format_1: bool) -> Hashes:
@@ -80,7 +85,7 @@ def hash_earlier_spellings(source: MappedSource, key: bytes, includes_format_1: 
     return np.unique(np.concatenate([np.empty(0, np.uint64), *batches]))
 
 
-def check_undeclared_identifiers(source: MappedSource) -> None:
+def check_undeclared_identifiers(source: MappedSource, record_count: int | None = None) -> None:
     """Raise DataError if a column is named like a patient identifier and repeats a value."""
     columns: dict[str, list[tuple[MatchedPart, int]]] = {}
     for matched in source.parts:
@@ -89,16 +94,22 @@ def check_undeclared_identifiers(source: MappedSource) -> None:
             if index != matched.identifier_column and PATIENT_IDENTIFIER_NAME.fullmatch(name):
                 columns.setdefault(name, []).append((matched, index))
     for part_columns in columns.values():
-        _hash_distinct_values(source, part_columns, b"", is_declared=False)
+        _hash_distinct_values(source, part_columns, b"", record_count, is_declared=False)
 
 
 def _hash_distinct_values(
-    source: MappedSource, columns: Sequence[tuple[MatchedPart, int]], key: bytes, is_declared: bool
+    source: MappedSource,
+    columns: Sequence[tuple[MatchedPart, int]],
+    key: bytes,
+    record_count: int | None,
+    is_declared: bool,
 ) -> Hashes:
+    may_have_empty_rows = record_count is None or record_count != source.scanned_row_count
+
     def iterate_batches() -> Iterator[tuple[MatchedPart, int, NDArray[np.intp], Hashes]]:
         for matched, column in columns:
             for row_indices, batch in _iterate_hashes(
-                source, matched, column, key, is_declared, _normalize_identifiers
+                source, matched, column, key, is_declared, _normalize_identifiers, may_have_empty_rows
             ):
                 yield matched, column, row_indices, batch
 
@@ -128,18 +139,14 @@ def _iterate_hashes(
     key: bytes,
     is_required: bool,
     normalize: Callable[[pa.Array], pa.Array],
+    may_have_empty_rows: bool = True,
 ) -> Iterator[tuple[NDArray[np.intp], Hashes]]:
     """Yield the row indices and hashes of the records that have an identifier, for each range of rows."""
-    keyed_hash = hashlib.blake2b(key=key, digest_size=8)
 
-    def hash_text(text: bytes) -> bytes:
-        state = keyed_hash.copy()
-        state.update(text)
-        return state.digest()
-
-    detector = RoundingDetector()
-    for rows in matched.iterate_row_ranges(sorted({column, *matched.variable_columns.values()})):
-        row_indices = np.flatnonzero(~source.find_empty_rows([(matched, rows)]))
+    def hash_rows(rows: RowRange) -> tuple[NDArray[np.intp], Hashes, RoundingDetector]:
+        detector, row_indices = RoundingDetector(), np.arange(rows.row_count)
+        if may_have_empty_rows:
+            row_indices = row_indices[~source.find_empty_rows([(matched, rows)])]
         (values,) = matched.read_arrays(rows, [column])
         if is_required:
             if bit_count := count_significand_bits(values.type, matched.get_stored_bit_count(column)):
@@ -152,10 +159,15 @@ def _iterate_hashes(
         if is_required and is_missing.any():
             location = matched.describe_cell(rows.start + int(row_indices[is_missing][0]), column)
             raise DataError(f"{location}: the patient identifier is missing", "a record has no patient_id")
-        digests = b"".join(
-            map(hash_text, texts.cast(pa.binary()).to_numpy(zero_copy_only=False)[~is_missing])
-        )
-        yield rows.start + row_indices[~is_missing], np.frombuffer(digests, "<u8")
+        return rows.start + row_indices[~is_missing], hash_texts(texts.filter(~is_missing), key), detector
+
+    # A text file is parsed whole in any case, and the check of its footer depends on the variables' columns.
+    needs_variables, detector = may_have_empty_rows or matched.part.delimiter, RoundingDetector()
+    columns = sorted({column, *matched.variable_columns.values()}) if needs_variables else [column]
+    ranges = matched.iterate_row_ranges(columns)
+    for row_indices, hashes, evidence in map_in_order(hash_rows, ranges, count_pass_threads(), len(columns)):
+        detector.add_evidence(evidence)
+        yield row_indices, hashes
     if cause := detector.describe_rounding():
         raise DataError(
             f"{matched.describe_cell(None, column)}: the patient identifiers may have lost digits, because "

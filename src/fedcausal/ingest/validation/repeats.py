@@ -12,10 +12,11 @@ from collections.abc import Collection, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.blocks import count_pass_threads, map_blocks, sample_rows
-from fedcausal.ingest.digest import hash_records
+from fedcausal.ingest.blocks import map_packed_blocks, sample_rows
 from fedcausal.ingest.errors import DataError
+from fedcausal.ingest.packed import PackedBlock, read_transformed_block, wrap_columns
 from fedcausal.ingest.table import CohortTable, Column, find_missing
+from fedcausal.ingest.validation.record_hashes import build_hash_index, count_occurrences, hash_columns
 
 # Fewer evident copies than this count and this share of the records can be chance.
 _MIN_COPY_COUNT = 20
@@ -48,6 +49,9 @@ class _DistinctTimesTable:
             columns[name] = np.where(is_repeat, np.float32(np.nan), times[index])
         return [columns[name] for name in variable_names]
 
+    def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
+        return read_transformed_block(self, self._source, self._time_names, block_index, variable_names)
+
 
 def check_repeated_records(
     table: CohortTable, earlier_tables: Sequence[CohortTable] = (), time_names: Collection[str] = ()
@@ -66,7 +70,8 @@ def check_repeated_records(
     indices = _select_independent_columns(columns)
     if len(indices) < 2:
         return
-    names, probes = [names[index] for index in indices], _hash_halves([columns[index] for index in indices])
+    names = [names[index] for index in indices]
+    probes = _hash_halves(wrap_columns([columns[index] for index in indices]))
     own_counts = _count_matches(probes, [table], names)
     counts = own_counts + _count_matches(probes, earlier_tables, names)
     is_isolated = (counts == counts[0]).all(axis=0)
@@ -129,7 +134,7 @@ def _select_independent_columns(columns: list[Column]) -> list[int]:
 
     With such a pair, the halves are not independent. In a few distinct records, orders agree by chance.
     """
-    if len(np.unique(_hash_halves(columns)[0])) < _MIN_DISTINCT_RECORD_COUNT:
+    if len(np.unique(_hash_halves(wrap_columns(columns))[0])) < _MIN_DISTINCT_RECORD_COUNT:
         return list(range(len(columns)))
     indices: dict[bytes, int] = {}
     for index, column in enumerate(columns):
@@ -149,10 +154,10 @@ def _hash_order(column: Column) -> bytes:
     return min(hashlib.sha256(part.tobytes()).digest() for part in (ranks, reverse_ranks))
 
 
-def _hash_halves(columns: list[Column]) -> _Hashes:
+def _hash_halves(block: PackedBlock) -> _Hashes:
     # Both halves get the same number of continuous variables, which tell patients apart best.
-    ordered = sorted(columns, key=lambda column: column.itemsize)
-    first, second = hash_records(ordered[0::2])[0], hash_records(ordered[1::2])[1]
+    ordered = np.argsort(-block.layouts["is_discrete"], kind="stable").tolist()
+    first, second = (hash_columns(block, ordered[half::2], half) for half in range(2))
     return np.stack([first + second, first, second])
 
 
@@ -160,16 +165,14 @@ def _count_matches(probes: _Hashes, tables: Sequence[CohortTable], names: Sequen
     """Return, for each hash in `probes`, the number of records in `tables` that have it."""
     keys, inverses = zip(*(np.unique(hashes, return_inverse=True) for hashes in probes), strict=True)
 
-    def count_block(columns: list[Column]) -> list[_Counts]:
-        block = np.sort(_hash_halves(columns))
-        return [
-            hashes.searchsorted(key, "right") - hashes.searchsorted(key)
-            for hashes, key in zip(block, keys, strict=True)
-        ]
+    indices = list(map(build_hash_index, keys))
+
+    def count_block(block: PackedBlock) -> list[NDArray[np.int32]]:
+        return list(map(count_occurrences, indices, _hash_halves(block)))
 
     totals = [np.zeros(len(key), np.int64) for key in keys]
     for table in tables:
-        for block_counts in map_blocks(count_block, table, count_pass_threads(), names):
+        for block_counts in map_packed_blocks(count_block, table, names):
             for total, counts in zip(totals, block_counts, strict=True):
                 total += counts
     return np.stack([total[inverse] for total, inverse in zip(totals, inverses, strict=True)])

@@ -62,6 +62,16 @@ class RoundingDetector:
             bit_count = np.log2(np.spacing(floats[long_numbers % 10 > 0])).sum()
             self._zero_bit_counts[f"a {float_type.__name__}"] += bit_count if is_round else -math.inf
 
+    def add_evidence(self, later: "RoundingDetector") -> None:
+        """Continue with what `later` has collected from the next rows."""
+        self._cause = later._cause or self._cause
+        self._max_significant_digit_count = max(
+            self._max_significant_digit_count, later._max_significant_digit_count
+        )
+        self._longest_abbreviation = max(self._longest_abbreviation, later._longest_abbreviation)
+        for rounding, bit_count in later._zero_bit_counts.items():
+            self._zero_bit_counts[rounding] += bit_count
+
     def describe_rounding(self) -> str | None:
         """Return why the column's identifiers may have lost digits, or None."""
         length, text = self._longest_abbreviation

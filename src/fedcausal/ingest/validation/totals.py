@@ -1,15 +1,17 @@
 """Finds a row of totals by its values, whatever its label and position."""
 
-import numba
+from collections.abc import Callable
+from functools import partial
+
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.blocks import DEFAULT_THREAD_COUNT, map_blocks
+from fedcausal.ingest.blocks import map_packed_blocks
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
+from fedcausal.ingest.packed import PackedBlock, decode_words
 from fedcausal.ingest.sources.source import MappedSource
 from fedcausal.ingest.table import CohortTable, Column
-from fedcausal.numerics.columns import convert_address, list_addresses
 from fedcausal.numerics.compilation import compile_kernel
 
 # A total is at least this many times each value that it sums. By chance, hardly a value is, and matches too.
@@ -32,14 +34,14 @@ def check_totals(source: MappedSource, records: CohortTable) -> None:
         [(finder.mapping.offset, finder.mapping.scale) for finder in finders.values()], np.float64
     )
 
-    def summarize_block(columns: list[Column]) -> tuple[list[Column], list[list[float]]]:
-        summaries = np.zeros((len(columns), 3))
-        _summarize_columns(list_addresses(columns), len(columns[0]), units, summaries)
-        return columns, summaries.tolist()
+    def summarize_block(block: PackedBlock) -> tuple[PackedBlock, list[list[float]]]:
+        summaries = np.zeros((len(finders), 3))
+        _summarize_columns(block.layouts, block.row_count, units, summaries)
+        return block, summaries.tolist()
 
-    for columns, summaries in map_blocks(summarize_block, records, DEFAULT_THREAD_COUNT, list(finders)):
-        for finder, column, summary in zip(finders.values(), columns, summaries, strict=True):
-            finder.add_column(column, *summary)
+    for block, summaries in map_packed_blocks(summarize_block, records, list(finders)) if finders else ():
+        for index, (finder, summary) in enumerate(zip(finders.values(), summaries, strict=True)):
+            finder.add_column(partial(block.unpack_column, index), *summary)
     for name, finder in finders.items():
         if (total := finder.find_total()) is not None:
             raise DataError(
@@ -51,12 +53,13 @@ def check_totals(source: MappedSource, records: CohortTable) -> None:
 
 @compile_kernel
 def _summarize_columns(
-    addresses: NDArray[np.intp], row_count: int, units: NDArray[np.float64], summaries: NDArray[np.float64]
+    layouts: NDArray[np.void], row_count: int, units: NDArray[np.float64], summaries: NDArray[np.float64]
 ) -> None:
     """Write each column's sum, and its two largest values or else 0, in the site's unit."""
     totals, largests, second_largests = np.empty(_LANE_COUNT), np.empty(_LANE_COUNT), np.empty(_LANE_COUNT)
-    for index in range(len(addresses)):
-        column = numba.carray(convert_address(addresses[index, 0]), row_count, np.float32)
+    column = np.empty(row_count, np.float32)
+    for index in range(len(layouts)):
+        decode_words(layouts[index], column.view(np.uint32))
         offset, factor = units[index, 0], 1 / units[index, 1]
         for lane in range(_LANE_COUNT):
             totals[lane] = largests[lane] = second_largests[lane] = 0.0
@@ -83,10 +86,12 @@ class _TotalFinder:
         # Each value that far exceeds all earlier ones, with their sum.
         self._candidates: list[tuple[float, float]] = []
 
-    def add_column(self, column: Column, total: float, largest: float, second_largest: float) -> None:
+    def add_column(
+        self, read_column: Callable[[], Column], total: float, largest: float, second_largest: float
+    ) -> None:
         """Totals are in the site's unit."""
         if largest > _MIN_TOTAL_RATIO * self._largest:
-            values = (column.astype(np.float64) - self.mapping.offset) / self.mapping.scale
+            values = (read_column().astype(np.float64) - self.mapping.offset) / self.mapping.scale
             # No value far exceeds one that is this close to the largest.
             values = values[: np.argmax(values > 2 * largest / _MIN_TOTAL_RATIO) + 1]
             values = values[~np.isnan(values)]

@@ -43,7 +43,7 @@ def check_frozen_records(
     """Validate `records`, the frozen copy of `table`, and return its identifier hashes if it has any."""
     hashes = None
     if table.has_identifiers:
-        hashes = hash_identifiers(table, directory.read_keys().identifier_key)
+        hashes = hash_identifiers(table, directory.read_keys().identifier_key, records.row_count)
         if len(hashes) != records.row_count:
             raise InputError("the export changed while it was being read; repeat the command")
     check_missing_codes(table, records, earlier_records)
@@ -55,7 +55,7 @@ def check_one_row_per_patient(
     table: MappedSource, records: CohortTable, earlier_records: Sequence[CohortTable] = ()
 ) -> None:
     """Refuse evident repeats that no declared identifier shows. `records` is the frozen copy of `table`."""
-    check_undeclared_identifiers(table)
+    check_undeclared_identifiers(table, records.row_count)
     # Each comparison uses the columns that all its cohorts have, so one narrow cohort must not be in all.
     names = frozenset(records.variable_names)
     for shared_names in dict.fromkeys(
