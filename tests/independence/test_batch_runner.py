@@ -55,14 +55,21 @@ def test_concurrent_callers_of_every_batch_size_get_their_own_records(study, bat
         assert all(pool.map(check_batch, range(300)))
 
 
-def test_chunk_size_changes_no_record(study, batch, expected, monkeypatch):
-    monkeypatch.setattr(batch_module, "_MAX_CHUNK_WORK", 37)
+@pytest.mark.parametrize(("max_cell_count", "core_count"), [(150, 1), (2000, 1), (2000, 8), (10**6, 8)])
+def test_sizes_of_chunks_and_tasks_change_no_record(
+    study, batch, expected, monkeypatch, max_cell_count, core_count
+):
+    monkeypatch.setattr(batch_module, "_MAX_CELL_COUNT", max_cell_count)
+    monkeypatch.setattr(batch_module, "_MIN_ESTIMATION_WORK", 1)
+    monkeypatch.setattr(batch_module, "_MIN_COMBINATION_WORK", 1)
+    monkeypatch.setattr(batch_module, "count_usable_cores", lambda: core_count)
     engine = TestEngine(study.roster, study, thread_count=2)
     assert engine.compute_records(batch).tobytes() == expected.tobytes()
 
 
-def test_threads_end_with_their_engine(study, batch, expected):
+def test_threads_end_with_their_engine(study, batch, expected, monkeypatch):
     others = list_kernel_threads()
+    monkeypatch.setattr(batch_module, "_MIN_ESTIMATION_WORK", 1)
     engine = TestEngine(study.roster, study, thread_count=3)
     assert engine.compute_records(batch).tobytes() == expected.tobytes()
     threads = list_kernel_threads() - others

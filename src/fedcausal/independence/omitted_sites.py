@@ -15,6 +15,7 @@ from fedcausal.protocol.tester import NO_VARIABLE, TestBatch
 
 # A test with a larger share of its pair's records is about as precise as the pooled correlations.
 _MAX_HELD_SHARE = 0.5
+_ROUNDING_FACTOR = 0.999
 
 
 def flag_underpowered_tests(summary: Summary, batch: TestBatch, records: Records) -> None:
@@ -23,12 +24,22 @@ def flag_underpowered_tests(summary: Summary, batch: TestBatch, records: Records
     """
     is_complete = summary.is_held.all(axis=0)
     rows = np.flatnonzero(~np.append(is_complete, True)[batch.z].all(axis=1) & (records["site_count"] > 0))
+    margins, (starts, matrix, errors) = (
+        parameters.INDEPENDENT_Z * compute_errors(records)[rows],
+        summary.correlations,
+    )
+    x, y = starts[batch.x[rows]], starts[batch.y[rows]]
+    # No set lowers the error of the pooled effect, so most margins cannot hide a significant one.
+    min_errors = _ROUNDING_FACTOR * errors[x, y] / np.sqrt(matrix[x, x] * matrix[y, y])
+    is_wide = margins > parameters.DEPENDENT_Z * min_errors + records["misfit"][rows]
+    if not len(rows := rows[is_wide]):
+        return
     columns = batch.select_rows(rows).get_columns()[:3]
     effects, errors = _predict_effects(
         *summary.correlations, summary.pair_counts, summary.is_held.T.copy(), *columns
     )
     is_hidden = (effects > parameters.DEPENDENT_Z * errors + records["misfit"][rows]) & (
-        effects < parameters.INDEPENDENT_Z * compute_errors(records[rows])
+        effects < margins[is_wide]
     )
     records["limitations"][rows[is_hidden]] |= CANNOT_SEPARATE
 
@@ -50,7 +61,7 @@ def _predict_effects(
     `_MAX_HELD_SHARE` of the pair's records.
     """
     figures, features = np.zeros((2, len(x))), np.empty(len(matrix), np.int64)
-    swept, has_set = np.empty(matrix.shape), np.empty(len(pair_counts), np.bool_)
+    swept, has_set = np.empty((0, 0)), np.empty(len(pair_counts), np.bool_)
     for row in range(len(x)):
         for stratum in range(len(has_set)):
             has_set[stratum] = True
@@ -68,6 +79,8 @@ def _predict_effects(
             if variable != NO_VARIABLE:
                 for feature in range(starts[variable], starts[variable + 1]):
                     features[size], size = feature, size + 1
+        if size > len(swept):
+            swept = np.empty((size, size))
         condition_matrix(matrix, features[:size], 2, 1.0, swept)
         # Each residual weighs its own end by 1, and a conditioner by its slope.
         variance = 0.0

@@ -20,21 +20,23 @@ from fedcausal.protocol.tester import Correlations
 # All removals together may move the partial covariance by this many standard errors.
 _MAX_SHIFT_Z = 1.0
 # The sets of one task of a thread.
-_CHUNK_SIZE = 500
+_CHUNK_SIZE = 1000
 
 
 def prune_separators(
     correlations: Correlations, x: Indices, y: Indices, sets: Sets, pool: Executor | None = None
 ) -> Sets:
     """Return a subset of each of `sets` from which no further member can be removed."""
-    is_member = np.ascontiguousarray(unpack_words(sets, len(correlations.starts) - 1))
 
-    def prune_chunk(start: int) -> None:
+    def prune_chunk(start: int) -> Sets:
         rows = slice(start, start + _CHUNK_SIZE)
-        _remove_members(correlations, x[rows].copy(), y[rows].copy(), is_member[rows])
+        is_member = np.ascontiguousarray(unpack_words(sets[rows], len(correlations.starts) - 1))
+        _remove_members(correlations, x[rows].copy(), y[rows].copy(), is_member)
+        return pack_words(is_member)
 
-    list((pool.map if pool else map)(prune_chunk, range(0, len(x), _CHUNK_SIZE)))
-    return pack_words(is_member)
+    return np.concatenate(
+        [sets[:0], *(pool.map if pool else map)(prune_chunk, range(0, len(x), _CHUNK_SIZE))]
+    )
 
 
 @compile_kernel
@@ -42,8 +44,8 @@ def _remove_members(correlations: Correlations, x: Indices, y: Indices, is_membe
     """In each row of `is_member`, remove the member with the least shift while that is within the limit."""
     starts, matrix, errors = correlations
     features, offsets = np.empty(len(matrix), np.int64), np.zeros(len(starts) + 1, np.int64)
-    variables, trial = np.empty(len(starts), np.int64), np.empty(matrix.shape)
-    swept = np.empty(matrix.shape)
+    variables, trial = np.empty(len(starts), np.int64), np.empty((0, 0))
+    swept = np.empty((0, 0))
     for row in range(len(x)):
         variables[0], variables[1], count = x[row], y[row], 2
         for variable in range(is_member.shape[1]):
@@ -54,6 +56,11 @@ def _remove_members(correlations: Correlations, x: Indices, y: Indices, is_membe
             offsets[index + 1] = offsets[index] + starts[variables[index] + 1] - first
             for offset in range(offsets[index], offsets[index + 1]):
                 features[offset] = first + offset - offsets[index]
+        if offsets[count] > len(swept):
+            swept, trial = (
+                np.empty((offsets[count], offsets[count])),
+                np.empty((offsets[count], offsets[count])),
+            )
         condition_matrix(matrix, features[: offsets[count]], offsets[2], 1.0, swept)
         original = swept[: offsets[1], : offsets[2]].copy()
         limit = (_MAX_SHIFT_Z * errors[starts[x[row]], starts[y[row]]] + ROUNDING_ERROR) ** 2

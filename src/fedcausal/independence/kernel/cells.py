@@ -21,9 +21,10 @@ from fedcausal.independence.parameters import (
     NOTABLE_Z,
     SELECTION_WEIGHT,
 )
+from fedcausal.numerics.arena import LINE_LENGTH, Arena, allocate_array, reset_arena
 from fedcausal.numerics.compilation import borrow_arrays, compile_inline, compile_shared_subroutine
 from fedcausal.numerics.kernels import compile_cached
-from fedcausal.numerics.row_operations import align_length, subtract_rows
+from fedcausal.numerics.row_operations import ROW_ALIGNMENT, align_length, subtract_rows
 from fedcausal.protocol.tester import NO_VARIABLE
 
 # A sum of squared coefficients is plain, or weighted by noise gains, by the variances that the other
@@ -65,30 +66,67 @@ class _Regressions(NamedTuple):
     exposures: Floats
 
 
+def create_arena(variable_count: int, chunk: Chunk, feature_count: int, target_count: int) -> Arena:
+    """No elimination has more than `feature_count` features of Z, and `target_count` of its targets."""
+    middle, width = feature_count + ROW_ALIGNMENT, target_count + ROW_ALIGNMENT
+    # `_estimate_stratum`, the vectors, the matrices of `solve_regressions`, and the energies and exposures.
+    length = (
+        3 * variable_count + sum(chunk.z.shape) + 12 * (middle + width) + middle * (2 * middle + 3 * width)
+    )
+    return np.empty(length + 6 * middle * width + 32 * LINE_LENGTH, np.int64)
+
+
 @compile_cached(error_model="numpy")
 def estimate_cells(
-    strata: StrataTable, slot_counts: SlotCounts, chunk: Chunk, selector: int, extended: Chunk, cells: Cells
+    strata: StrataTable,
+    slot_counts: SlotCounts,
+    chunk: Chunk,
+    selector: int,
+    extended: Chunk,
+    cells: Cells,
+    arena: Arena,
+    bounds: tuple[int, int, int, int],
 ) -> None:
-    """A stratum that holds the variable `selector` takes its keys from `extended`."""
-    slot_counts, chunk, extended, cells = borrow_arrays((slot_counts, chunk, extended, cells))
-    for stratum in range(len(strata.layouts)):
+    """A stratum that holds the variable `selector` takes its keys from `extended`.
+
+    `arena` is from `create_arena`. `bounds` has the start and stop of the strata, and then of the tests.
+    """
+    slot_counts, chunk, extended, cells, arena = borrow_arrays((slot_counts, chunk, extended, cells, arena))
+    for stratum in range(bounds[0], bounds[1]):
         moments = read_stratum(strata, stratum)
         own_chunk = chunk if moments.positions[selector] == ABSENT else extended
-        _estimate_stratum(moments, slot_counts, own_chunk, cells, stratum)
+        _estimate_stratum(moments, slot_counts, own_chunk, cells, stratum, arena, bounds[2], bounds[3])
 
 
 @compile_inline
 def _estimate_stratum(
-    moments: Moments, slot_counts: SlotCounts, chunk: Chunk, cells: Cells, stratum: int
+    moments: Moments,
+    slot_counts: SlotCounts,
+    chunk: Chunk,
+    cells: Cells,
+    stratum: int,
+    arena: Arena,
+    first_test: int,
+    stop_test: int,
 ) -> None:
     positions, starts = moments.positions, moments.starts
-    given, targets = np.empty(chunk.z.shape[1], np.int64), np.empty(len(starts), np.int64)
+    reset_arena(arena)
+    given, targets = (
+        allocate_array(arena, (chunk.z.shape[1],), np.int64),
+        allocate_array(arena, (len(starts),), np.int64),
+    )
     # For each position: its first column in the regressions, and its column count.
-    columns, widths = np.full(len(starts), ABSENT), np.zeros(len(starts), np.int64)
-    is_held = np.zeros(len(chunk.x), np.bool_)
-    stop = 0
-    while stop < len(chunk.x):
-        first, stop = stop, _find_group_stop(chunk.z, stop)
+    columns, widths = (
+        allocate_array(arena, (len(starts),), np.int64),
+        allocate_array(arena, (len(starts),), np.int64),
+    )
+    for position in range(len(starts)):
+        columns[position] = ABSENT
+    is_held = allocate_array(arena, (len(chunk.x),), np.int64)
+    group_arena = arena[arena[0] :]
+    stop = first_test
+    while stop < stop_test:
+        first, stop = stop, _find_group_stop(chunk.z[:stop_test], stop)
         given_count = _list_conditioners(moments, chunk.z[first], given)
         target_count = column_count = 0
         for test in range(first, stop if given_count >= 0 else first):
@@ -106,7 +144,8 @@ def _estimate_stratum(
         if not target_count:
             continue
         group_given, group_targets = given[:given_count], targets[:target_count]
-        regressions = _regress_targets(moments, group_given, group_targets, widths, column_count)
+        reset_arena(group_arena)
+        regressions = _regress_targets(moments, group_given, group_targets, widths, column_count, group_arena)
         _fill_cells(
             moments,
             slot_counts,
@@ -140,6 +179,7 @@ def _list_conditioners(moments: Moments, row: NDArray[np.int16], given: Indices)
 
     Those with the most features come first: elimination skips the zeros within the first one's block.
     """
+    moments, row, given = borrow_arrays((moments, row, given))
     starts, count = moments.starts, 0
     for variable in row:
         if variable == NO_VARIABLE:
@@ -159,24 +199,48 @@ def _list_conditioners(moments: Moments, row: NDArray[np.int16], given: Indices)
 
 @compile_shared_subroutine
 def _regress_targets(
-    moments: Moments, given: Indices, targets: Indices, widths: Indices, width: int
+    moments: Moments, given: Indices, targets: Indices, widths: Indices, width: int, arena: Arena
 ) -> _Regressions:
+    moments, given, targets, widths, arena = borrow_arrays((moments, given, targets, widths, arena))
     starts, inverse_counts, noises = moments.starts, moments.inverse_counts, moments.pair_noises
     size, least_inverse_count = 0, 1 / moments.record_count
     for a in given:
         size += starts[a + 1] - starts[a]
     middle, target_count, width = align_length(size), width, align_length(width)
-    features, owners = np.zeros(middle + width, np.uint64), np.empty(middle + width, np.uint64)
-    gains, own_counts, column = np.empty(middle + width), np.empty(middle + width), 0
+    features, owners = (
+        allocate_array(arena, (middle + width,), np.uint64),
+        allocate_array(arena, (middle + width,), np.uint64),
+    )
+    gains, own_counts = (
+        allocate_array(arena, (middle + width,), np.float64),
+        allocate_array(arena, (middle + width,), np.float64),
+    )
+    for column in range(middle + width):
+        features[column] = 0
+    column = 0
     for index in range(len(given) + len(targets)):
         a = given[index] if index < len(given) else targets[index - len(given)]
         column = middle if index == len(given) else column
         for feature in range(starts[a], starts[a + 1] if index < len(given) else starts[a] + widths[a]):
             features[column], owners[column], gains[column] = feature, a, moments.noise_gains[feature]
             own_counts[column], column = inverse_counts[a, a], column + 1
-    system = System(features, owners, gains, own_counts, np.empty(size), np.empty(size))
-    (covariances, coefficients), variances = solve_regressions(moments, system), np.ones(width)
-    energies, row = np.zeros((4, len(given), width)), 0
+    ridges, inverse_diagonal = (
+        allocate_array(arena, (size,), np.float64),
+        allocate_array(arena, (size,), np.float64),
+    )
+    system = System(features, owners, gains, own_counts, ridges, inverse_diagonal)
+    covariances, coefficients = solve_regressions(moments, system, arena)
+    variances, precisions = (
+        allocate_array(arena, (width,), np.float64),
+        allocate_array(arena, (width,), np.float64),
+    )
+    energies = allocate_array(arena, (4, len(given), width), np.float64)
+    exposures, row = allocate_array(arena, (2, len(given), width), np.float64), 0
+    for column in range(width):
+        variances[column], precisions[column] = 1.0, 0.0
+    for values in (energies.reshape(energies.size), exposures.reshape(exposures.size)):
+        for index in range(len(values)):
+            values[index] = 0.0
     for index, a in enumerate(given):
         for feature in range(starts[a], starts[a + 1]):
             gain, unique_variance = gains[row], 1 / system.inverse_diagonal[row]
@@ -190,7 +254,6 @@ def _regress_targets(
                 energies[_OMITTED, index, column] += coefficient * coefficient * omitted_variance
             row += 1
 
-    precisions, exposures = np.zeros(width), np.zeros((2, len(given), width))
     for column in range(target_count):
         target, gain = owners[middle + column], gains[middle + column]
         bias, error = assess_variance(moments, system, middle + column, coefficients[:, column])
@@ -205,7 +268,13 @@ def _regress_targets(
         for index in range(len(given)):
             for column in range(width):
                 energies[kind, index, column] *= precisions[column]
-    rows, sampling, privacy = np.arange(len(given)), np.empty(len(given)), np.empty(len(given))
+    sampling, privacy = (
+        allocate_array(arena, (len(given),), np.float64),
+        allocate_array(arena, (len(given),), np.float64),
+    )
+    rows = allocate_array(arena, (len(given),), np.int64)
+    for index in range(len(given)):
+        rows[index] = index
     for index, a in enumerate(given):
         for other, b in enumerate(given):
             # The errors are symmetric, so an entry between two conditioners counts twice.
@@ -223,7 +292,7 @@ def _fill_cells(
     chunk: Chunk,
     first: int,
     stop: int,
-    is_held: NDArray[np.bool_],
+    is_held: Indices,
     given: Indices,
     columns: Indices,
     widths: Indices,
@@ -232,6 +301,9 @@ def _fill_cells(
     stratum: int,
 ) -> None:
     """The cells are those of Y's primary slots with each of X's slots, then those of Y's other slots."""
+    moments, slot_counts, chunk, is_held, given, columns, widths, regressions, cells = borrow_arrays(
+        (moments, slot_counts, chunk, is_held, given, columns, widths, regressions, cells)
+    )
     covariances, coefficients, precisions, energies, exposures = regressions
     inverse_counts, shifts, noises = moments.inverse_counts, moments.pair_shifts, moments.pair_noises
     least_inverse_count, given_inverse_count = 1 / moments.record_count, 0.0

@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 from fedcausal.independence.moment.covariances import DIAGONAL_NOISE_RATIO, Floats
 from fedcausal.independence.moment.moments import Moments
 from fedcausal.independence.parameters import RIDGE_RATIO
+from fedcausal.numerics.arena import Arena, allocate_array
 from fedcausal.numerics.compilation import borrow_arrays, compile_shared_subroutine, compile_subroutine
-from fedcausal.numerics.row_operations import ROW_ALIGNMENT, align_length, allocate_rows, subtract_rows
+from fedcausal.numerics.row_operations import ROW_ALIGNMENT, align_length, subtract_rows
 
 # The features of one variable are orthogonal, apart from the rounding to float32.
 _MAX_SKIPPED_FACTOR = 1e-6
@@ -51,19 +52,22 @@ def assess_variance(moments: Moments, system: System, column: int, betas: Floats
 
 
 @compile_shared_subroutine
-def solve_regressions(moments: Moments, system: System) -> tuple[Floats, Floats]:
+def solve_regressions(moments: Moments, system: System, arena: Arena) -> tuple[Floats, Floats]:
     """Apply symmetric elimination and back substitution. No target's result depends on the other targets.
 
     Return the covariances and the coefficients, both of shape (feature of Z, target).
     """
-    moments, system = borrow_arrays((moments, system))
+    moments, system, arena = borrow_arrays((moments, system, arena))
     features, ridges, inverse_diagonal = system.features, system.ridges, system.inverse_diagonal
     size, stop = len(ridges), len(features)
     middle = align_length(size)
-    covariances, coefficients = np.empty((size, stop - middle)), np.empty((size, stop - middle))
+    covariances = allocate_array(arena, (size, stop - middle), np.float64)
+    coefficients = allocate_array(arena, (size, stop - middle), np.float64)
     # Row f of `residuals` is feature f less its regression on earlier ones. `equations` has its covariances.
-    equations, residuals = allocate_rows(size, stop), allocate_rows(size, middle)
-    inverse_pivots, factors, rows = np.empty(size), np.empty(size), np.empty(size, np.int64)
+    equations = allocate_array(arena, (size, stop), np.float64)
+    residuals = allocate_array(arena, (size, middle), np.float64)
+    inverse_pivots = allocate_array(arena, (size,), np.float64)
+    factors, rows = allocate_array(arena, (size,), np.float64), allocate_array(arena, (size,), np.int64)
     for row in range(size):
         start, count = row - row % ROW_ALIGNMENT, 0
         source, equation, columns = moments.matrix[features[row]], equations[row, start:], features[start:]
