@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages as messages
+from fedcausal.coordinator.sites import dispatch
 from fedcausal.coordinator.sites.ledgers import MERGE_SEGMENT_COUNT
 from fedcausal.coordinator.state.commands.sites import MAX_UNOFFERED_COHORT_COUNT, AppendLedgerEntry
 from fedcausal.coordinator.state.machine import decode_state, encode_state
@@ -195,6 +196,32 @@ def test_submission_with_more_queries_than_a_batch_is_refused_before_they_are_de
         assert tracemalloc.get_traced_memory()[1] < len(content)
     finally:
         tracemalloc.stop()
+
+
+def test_query_with_one_byte_numbers_is_refused_before_it_expands():
+    features = [{"type": "curve", "variable": "x", "loadings": [1] * 1024}] * 4000
+    query = {"type": "family", "features": features, "packed_families": []}
+    answer = {"key": {"site": "site", "cohort_id": "cohort", "query": query}, "body": b"", "signature": b""}
+    content = msgspec.msgpack.encode({"answers": [{"answer": answer, "salt": bytes(32)}]})
+    tracemalloc.start()
+    try:
+        with pytest.raises(InputError, match="64-bit numbers"):
+            messages.decode_message(content, messages.Submission)
+        assert tracemalloc.get_traced_memory()[1] < 2 * len(content)
+    finally:
+        tracemalloc.stop()
+
+
+def test_leader_of_many_sites_asks_for_longer_polls(cluster, create_site, monkeypatch):
+    def get_poll_duration():
+        content = site.send_message("POST", messages.WORK_PATH, messages.WorkPoll((), 0)).content
+        return messages.decode_message(content, messages.WorkUpdate).poll_duration
+
+    site = create_site()
+    site.send_offer()
+    assert get_poll_duration() == messages.POLL_DURATION
+    monkeypatch.setattr(dispatch, "_IDLE_POLLS_PER_SECOND", 0.1)
+    assert get_poll_duration() == messages.MAX_POLL_DURATION
 
 
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):

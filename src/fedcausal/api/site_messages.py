@@ -26,6 +26,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from fedcausal.api.query_expansion import check_query_expansion
 from fedcausal.protocol.answers import SignedAnswer, _RawAnswer
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import check_format_version, compute_digest, encode_canonical
@@ -72,6 +73,8 @@ MAX_BATCH_BYTES = 8 << 20
 
 # The coordinator answers a poll within this many seconds, so a site detects a paused leader quickly.
 POLL_DURATION = 1.0
+# The leader of many sites asks for longer polls, up to this. See `WorkUpdate.poll_duration`.
+MAX_POLL_DURATION = 2.5
 # A replica holds a request for LEADER_PATH for at most this many seconds.
 LEADER_WATCH_DURATION = 20.0
 
@@ -477,6 +480,8 @@ class WorkPoll(msgspec.Struct, frozen=True):
     is_heartbeat: bool = False
     # False before release 0.9.0. The silence of such a site does not show that it is offline.
     sends_heartbeats: bool = False
+    # The leader may hold the poll for this many seconds.
+    duration: Annotated[float, Meta(ge=POLL_DURATION)] = POLL_DURATION
 
 
 class WorkBatch(msgspec.Struct, frozen=True):
@@ -494,7 +499,7 @@ class WorkBatch(msgspec.Struct, frozen=True):
 
 
 class WorkUpdate(msgspec.Struct, frozen=True):
-    """Returned as soon as either field is not empty, or else after POLL_DURATION."""
+    """Returned as soon as either field is not empty, or else after the poll's duration."""
 
     # Incomplete batches that are not in `held_batch_ids`.
     batches: Annotated[tuple[WorkBatch, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
@@ -504,6 +509,8 @@ class WorkUpdate(msgspec.Struct, frozen=True):
     needs_offer: bool = False
     # The site's studies. It may be empty for a site that has only the default one.
     study_names: tuple[str, ...] = ()
+    # For the site's next poll.
+    poll_duration: float = POLL_DURATION
 
 
 class ChargedAnswer(msgspec.Struct, frozen=True):
@@ -541,6 +548,8 @@ class _RawSubmission(msgspec.Struct):
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
 
 
+# The summaries' queries are shorter, and would evict a round's query from the cache of the check.
+_MAX_UNCHECKED_QUERY_BYTES = 32
 _Message = TypeVar("_Message")
 
 
@@ -558,10 +567,13 @@ def decode_message(content: bytes, message_type: type[_Message]) -> _Message:
 
 
 def _decode_submission(content: bytes) -> Submission:
-    """A decoded query can take 40 times its size. The answers of a `Submission` belong to one batch."""
+    """The answers of a `Submission` belong to one batch."""
     submission = msgspec.msgpack.decode(content, type=_RawSubmission)
     if (byte_count := sum(len(item.answer.key.query) for item in submission.answers)) > MAX_BATCH_BYTES:
         raise InputError(f"the submission's queries have {byte_count} bytes; the limit is {MAX_BATCH_BYTES}")
+    for item in submission.answers:
+        if len(item.answer.key.query) > _MAX_UNCHECKED_QUERY_BYTES:
+            check_query_expansion(bytes(item.answer.key.query))
     answers = tuple(ChargedAnswer(item.answer.decode_query(), item.salt) for item in submission.answers)
     return Submission(answers, submission.refusals)
 

@@ -10,6 +10,8 @@ from fedcausal.api.site_messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
     MAX_HELD_BATCH_COUNT,
+    MAX_POLL_DURATION,
+    POLL_DURATION,
     Requester,
     WorkBatch,
     WorkPoll,
@@ -35,6 +37,8 @@ MAX_RESTART_COUNT = 3
 MAX_RENEWAL_COUNT = 3
 # Seconds for which reported progress extends a wait, counted from the last answer or renewal.
 MAX_PROGRESS_DURATION = 4 * 3600.0
+# A poll takes the leader's event loop over 1 ms.
+_IDLE_POLLS_PER_SECOND = 150
 
 # Query id to the query's MessagePack encoding, which the leader forwards without decoding.
 EncodedQueries = Mapping[str, msgspec.Raw]
@@ -51,6 +55,10 @@ class Batch:
     # The reason and detail of the last refusal.
     refusal: tuple[str, str] | None = None
     issue_at: float = 0.0
+
+
+def choose_poll_duration(site_count: int) -> float:
+    return min(max(site_count / _IDLE_POLLS_PER_SECOND, POLL_DURATION), MAX_POLL_DURATION)
 
 
 def split_queries(cohort_id: str, queries: EncodedQueries) -> Iterator[tuple[str, list[str]]]:

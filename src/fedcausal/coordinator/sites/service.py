@@ -13,7 +13,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import (
-    POLL_DURATION,
     ChargedAnswer,
     EndorsedLedgerEntry,
     HistoryUpdate,
@@ -32,6 +31,7 @@ from fedcausal.coordinator.sites.dispatch import (
     Batch,
     EncodedQueries,
     SiteQueue,
+    choose_poll_duration,
     split_queries,
 )
 from fedcausal.coordinator.sites.ledgers import Ledgers
@@ -215,7 +215,8 @@ class SiteService:
             return WorkUpdate(needs_offer=True)
         now = self.clock.get_time()
         may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
-        deadline = time.monotonic() + (_SHORT_POLL_DURATION if may_be_stale else POLL_DURATION)
+        duration = choose_poll_duration(len(self._store.state.sites))
+        deadline = time.monotonic() + (_SHORT_POLL_DURATION if may_be_stale else min(duration, poll.duration))
         self.queues[site].record_poll(poll, now)
         while True:
             # The queues empty when the term ends. Reporting that would make sites drop work that is due.
@@ -230,7 +231,7 @@ class SiteService:
             ):
                 update = WorkUpdate(update.batches)
             if update.batches or update.dropped_batch_ids or time.monotonic() >= deadline:
-                return replace(update, needs_offer=await self._needs_offer(site))
+                return replace(update, needs_offer=await self._needs_offer(site), poll_duration=duration)
             await self._new_work[site].wait(deadline - time.monotonic())
 
     def _is_behind_history(self, site: str, poll: WorkPoll) -> bool:

@@ -41,6 +41,8 @@ from fedcausal.site.service.offer_publisher import OfferPublisher
 _RETRY_DELAY = 0.2
 # A heartbeat follows the last poll or heartbeat by this many seconds.
 _HEARTBEAT_INTERVAL = 2.5
+# For each further second of a poll. The longest poll then ends 1 s before a heartbeat is due.
+_HEARTBEAT_EXTENSION = 2 / 3
 _HEARTBEAT_CHECK_INTERVAL = 0.25
 _REJECTION_DELAY = 2.0
 _RETRIED_ERRORS = (UnavailableError, AuthorizationError, NotFoundError)
@@ -88,6 +90,7 @@ class SiteAgent:
         self._upload_slots = threading.Semaphore(_MAX_PENDING_UPLOAD_COUNT)
         self._progress_count = 0
         self._polled_at = time.monotonic()
+        self._poll_duration = POLL_DURATION
         self._boot_id = secrets.token_hex(8)
         self._failure: BaseException | None = None
 
@@ -157,7 +160,8 @@ class SiteAgent:
     def _send_heartbeats(self) -> None:
         """Stay connected while the polling thread seals additions, or downloads a batch over a slow link."""
         while not self._stop_event.wait(_HEARTBEAT_CHECK_INTERVAL):
-            if time.monotonic() - self._polled_at > _HEARTBEAT_INTERVAL:
+            extension = _HEARTBEAT_EXTENSION * (self._poll_duration - POLL_DURATION)
+            if time.monotonic() - self._polled_at > _HEARTBEAT_INTERVAL + extension:
                 self._polled_at = time.monotonic()
                 self._link.send_heartbeat()
 
@@ -173,7 +177,12 @@ class SiteAgent:
                 return
             held_ids, history_digest = self._held_batches.list_ids(), self._publisher.history_digest
             poll = WorkPoll(
-                held_ids, self._progress_count, self._boot_id, history_digest, sends_heartbeats=True
+                held_ids,
+                self._progress_count,
+                self._boot_id,
+                history_digest,
+                sends_heartbeats=True,
+                duration=self._poll_duration,
             )
             self._polled_at = time.monotonic()
             update, refusals = self._link.poll_work(poll)
@@ -182,6 +191,7 @@ class SiteAgent:
             self._stop_event.wait(_REJECTION_DELAY)
             return
         self._set_studies(update.study_names)
+        self._poll_duration = update.poll_duration
         if update.needs_offer:
             self._publisher.request_offer()
         for batch_id in update.dropped_batch_ids:

@@ -42,6 +42,7 @@ class _RawUpdate(msgspec.Struct):
     dropped_batch_ids: Annotated[tuple[str, ...], msgspec.Meta(max_length=messages.MAX_HELD_BATCH_COUNT)] = ()
     needs_offer: bool = False
     study_names: Annotated[tuple[str, ...], msgspec.Meta(max_length=1 + MAX_FURTHER_STUDY_COUNT)] = ()
+    poll_duration: Annotated[float, msgspec.Meta(ge=messages.POLL_DURATION)] = messages.POLL_DURATION
 
 
 class _BatchHeader(msgspec.Struct):
@@ -171,8 +172,9 @@ class CoordinatorLink:
                 batches.append(messages.decode_message(content, messages.WorkBatch))
             except InputError as error:
                 refusals.append(messages.Refusal(header.batch_id, "invalid_query", str(error)))
+        duration = min(update.poll_duration, messages.MAX_POLL_DURATION)
         return messages.WorkUpdate(
-            tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names
+            tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names, duration
         ), refusals
 
     def send_heartbeat(self) -> None:
@@ -204,6 +206,8 @@ class CoordinatorLink:
         base_timeout, started_at = max(self._response_timeouts.get(path, 0), min_timeout), time.monotonic()
         # The request may wait behind the chunks of an upload.
         queue_delay = 2 * max(uploader.chunk_duration for uploader, _ in self._uploaders.values())
+        extension = message.duration - messages.POLL_DURATION if isinstance(message, messages.WorkPoll) else 0
+        transfer_duration = len(content or b"") / _MIN_BYTES_PER_SECOND
         try:
             response = self._connection.send_request(
                 method,
@@ -211,7 +215,7 @@ class CoordinatorLink:
                 content=content,
                 content_type=messages.CONTENT_TYPE,
                 params=parameters or None,
-                response_timeout=base_timeout + queue_delay + len(content or b"") / _MIN_BYTES_PER_SECOND,
+                response_timeout=base_timeout + queue_delay + extension + transfer_duration,
                 # The agent retries a charge itself, and serves other batches between the attempts.
                 should_retry=(method, path) != ("POST", messages.LEDGER_PATH),
             )
@@ -219,6 +223,6 @@ class CoordinatorLink:
             # A leader that is merely slow must eventually get enough time.
             self._response_timeouts[path] = min(2 * base_timeout, _MAX_RESPONSE_TIMEOUT)
             raise
-        duration = time.monotonic() - started_at
+        duration = time.monotonic() - started_at - extension
         self._response_timeouts[path] = min(_TIMEOUT_FACTOR * duration, _MAX_RESPONSE_TIMEOUT)
         return response.status_code, response.content
