@@ -23,7 +23,6 @@ from fedcausal.replication.keepalive import (
 )
 
 _PROBE_INTERVAL = 0.5
-_PROBE_TIMEOUT = 10.0
 _CHECK_INTERVAL = 0.1
 # Without a token, the response is a 401 that needs no quorum.
 _PROBE_REQUEST = f"GET {api.GET_LINK_PROBE.path} HTTP/1.1\r\nHost: replica\r\n\r\n".encode()
@@ -48,6 +47,9 @@ class ProbeHistory:
         if now - start_time < MAX_STALL_SECONDS:
             self.forget_peer(peer_id)
             self._answered_times[peer_id] = start_time
+
+    def is_waiting(self, now: float) -> bool:
+        return any(now - start_time > _PROBE_INTERVAL for start_time in self._unanswered_times.values())
 
     def forget_peer(self, peer_id: str) -> None:
         self._unanswered_times.pop(peer_id, None)
@@ -79,7 +81,7 @@ async def monitor_peer_apis(node: Node) -> None:
         with suppress(OSError, ValueError, asyncio.IncompleteReadError, httpx.InvalidURL):
             await _send_probe(httpx.URL(url), context)
             history.record_response(peer_id, start_time, time.monotonic())
-        await asyncio.sleep(_PROBE_INTERVAL)
+        await asyncio.sleep(start_time + _PROBE_INTERVAL - time.monotonic())
 
     try:
         while True:
@@ -92,13 +94,15 @@ async def monitor_peer_apis(node: Node) -> None:
             for peer_id in probes.keys() - peer_ids:
                 probes.pop(peer_id).cancel()
                 history.forget_peer(peer_id)
+            busy_ids, now = set(filter(log.is_api_busy, peer_ids)), time.monotonic()
             for peer_id in peer_ids:
-                if peer_id not in probes or probes[peer_id].done():
+                # A probe costs both event loops a handshake. A busy follower matters only as a reference.
+                is_needed = peer_id not in busy_ids or peer_id == status.leader_id or history.is_waiting(now)
+                if is_needed and (peer_id not in probes or probes[peer_id].done()):
                     probes[peer_id] = asyncio.create_task(probe_peer(peer_id, urls[peer_id]))
-            for peer_id in filter(log.is_api_busy, peer_ids):
-                history.forget_peer(peer_id)
-            log.report_api_load(node.api_load.is_busy(time.monotonic()))
-            log.report_unresponsive_peers(history.list_unresponsive_peers(status.leader_id, time.monotonic()))
+            log.report_api_load(node.api_load.is_busy(now))
+            unresponsive_ids = history.list_unresponsive_peers(status.leader_id, now)
+            log.report_unresponsive_peers(set(unresponsive_ids) - busy_ids)
     finally:
         for probe in probes.values():
             probe.cancel()
@@ -106,7 +110,7 @@ async def monitor_peer_apis(node: Node) -> None:
 
 async def _send_probe(url: httpx.URL, context: ssl.SSLContext) -> None:
     """Use a new connection, as a new client would."""
-    async with asyncio.timeout(_PROBE_TIMEOUT):
+    async with asyncio.timeout(MAX_STALL_SECONDS):
         reader, writer = await asyncio.open_connection(url.host, url.port or 443, ssl=context)
         try:
             writer.write(_PROBE_REQUEST)

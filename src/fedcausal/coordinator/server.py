@@ -75,6 +75,7 @@ class _HttpProtocol(HttpToolsProtocol):
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(transport)
+        self._node.api_load.record_connection(time.monotonic())
         self._close_if_stalled(object())
 
     def is_closed(self) -> bool:
