@@ -66,6 +66,7 @@ def show_graph(
     print_line(
         f"Pairs: {adjacent_count:,} adjacent, {len(document.edges) - adjacent_count:,} unresolved, "
         f"{len(document.separated):,} separated, {len(document.never_observed):,} never observed together"
+        " or without power"
     )
     for records in document.site_records or ():
         waiting = describe_waiting(records.waiting)

@@ -67,7 +67,11 @@ def search_graph(
     adjacencies, positions = convert_skeleton(problem, pairs.skeleton if pairs else None, variables)
 
     counter.start_phase("colliders", int(adjacencies.is_edge.sum()) // 2)
-    marks = decide_marks(driver, problem, adjacencies, positions)
+    # A pair whose test has too little power is not separated, so no mark may rest on it.
+    has_status = adjacencies.is_edge | adjacencies.separations.is_set | adjacencies.separations.is_set.T
+    marks = decide_marks(
+        driver, replace(problem, is_observed=problem.is_observed & has_status), adjacencies, positions
+    )
     graphs = None
     if settings.algorithm == "iod":
         graphs = driver.run_steps(iod.find_consistent_graphs(problem, adjacencies))

@@ -2,7 +2,6 @@
 other check.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -18,11 +17,10 @@ from fedcausal.discovery.checks.nonadditive import (
     check_squares,
     check_untabulated_tests,
 )
-from fedcausal.discovery.checks.separations import find_separating_challenge
-from fedcausal.discovery.skeleton.edge_probabilities import find_probability_limit
+from fedcausal.discovery.checks.separations import find_separating_challenge, find_separation
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
-from fedcausal.independence.family.verdicts import Pair, TestKey
+from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations
 from fedcausal.numerics.linear_algebra import compute_norm
 from fedcausal.protocol.tester import Verdict
@@ -67,6 +65,9 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         if test and test.verdict == Verdict.DEPENDENT and share < _MIN_EDGE_SHARE:
             moment_test = evidence.moment_tests[x, y]
             is_weak = max(test.net_z, moment_test.net_z) < _OVERRULING_Z
+            # With enough records, a slightly wrong set gives a small effect any z-score.
+            small_effect = parameters.EXCUSED_SHARE * evidence.summary.notable_effects[x, y]
+            is_weak |= abs(test.effect) < min(small_effect, _OVERRULING_Z * test.lack_of_fit)
             is_excluded = (
                 share < parameters.MIN_LINK_SHARE
                 and moment_test.verdict == Verdict.INDEPENDENT
@@ -79,11 +80,7 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
 def check_precision(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A test shows no dependence, but a notable edge is still too likely."""
-    limit = parameters.MAX_EDGE_PROBABILITY
-    # The probabilities are calibrated on additive effects. Their sum overstates the misses of tables.
-    if not evidence.tester.has_tables:
-        limit = find_probability_limit(evidence.summary, evidence.test_columns, evidence.edge_probabilities)
-    for x, y in np.argwhere(evidence.edge_probabilities >= limit).tolist():
+    for x, y in np.argwhere(evidence.edge_probabilities >= parameters.MAX_EDGE_PROBABILITY).tolist():
         test = evidence.tests[x, y]
         # Its inputs separate a derived variable without any measurement, so only the order can be wrong.
         is_exact = evidence.summary.is_fixed(y, test.key.given)
@@ -155,20 +152,30 @@ def check_block_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     yield Finding((main_input, y), UnresolvedReason.SUBSTITUTE, (key, *keys), derived)
             if is_excused and (keys := [item.key for item in challenges if derived in item.key.given]):
                 yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), main_input)
-            if test.verdict == Verdict.DEPENDENT and not evidence.summary.is_binary(derived):
-                yield from _check_inputs(evidence, derived, y)
 
 
-def _check_inputs(evidence: Evidence, derived: int, y: int) -> Iterator[Finding[TestKey]]:
-    """While its inputs may replace `derived`, only a precise test given `derived` separates one of them."""
-    challenges = evidence.open_challenges.get((derived, y), ())
-    keys = [item.key for item in challenges if evidence.summary.is_fixed(derived, item.key.given)]
-    for item in sorted(evidence.summary.inputs[derived]) if keys else ():
-        test = evidence.tests[item, y]
-        is_separated = test.verdict == Verdict.INDEPENDENT and derived in test.key.given
-        is_plausible = evidence.orders.edge_shares[item, y] >= parameters.MIN_LINK_SHARE
-        if is_separated and is_plausible and not evidence.is_input_excluded(derived, item, y):
-            yield Finding((item, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), derived)
+def check_derived_separators(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A derived variable in a set carries the paths of all its inputs, so it can absorb or cancel the effect
+    of one. While the inputs may replace it, only a precise test given it separates one of them.
+    """
+    summary = evidence.summary
+    for (derived, y), challenges in evidence.open_challenges.items():
+        keys = tuple(item.key for item in challenges if summary.is_fixed(derived, item.key.given))
+        for item in sorted(summary.inputs[derived]) if keys and not summary.is_binary(derived) else ():
+            test = find_separation(evidence, (item, y))
+            if test and derived in test.key.given and not evidence.is_input_excluded(derived, item, y):
+                yield Finding((item, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), derived)
+
+
+def check_derived_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """Its inputs separate a derived variable from any earlier variable, also from its own effect in a wrong
+    order. That effect depends on the main input, but not given the derived variable.
+    """
+    for derived, main_input in evidence.summary.main_inputs.items():
+        for x in evidence.order[: evidence.order.index(main_input)]:
+            challenges = evidence.open_challenges.get((x, main_input), ())
+            if keys := tuple(item.key for item in challenges if derived in item.key.given):
+                yield Finding((x, derived), UnresolvedReason.DERIVED_PATH, keys, derived)
 
 
 def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -213,23 +220,10 @@ def check_selectors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A selector's effect depends on the value that its subgroup's variables count as outside the
     subgroup.
     """
-    summary, margins, keys = evidence.summary, defaultdict[Pair, float](float), defaultdict(list)
-    for y, parents in evidence.parents.items():
-        for x in sorted(parents & summary.selectors.keys()) if y not in summary.inputs else ():
-            test = evidence.tests[x, y]
-            # From the subgroup's mean, in standard deviations: a little beyond level 0, or to an
-            # extreme value.
-            distance = 1.2 * summary.prevalences[x] / summary.deviations[x] if summary.is_binary(x) else 2.0
-            # Among the records with y, the subgroup's mean can differ.
-            distance += summary.mean_shifts[x, y]
-            margins[summary.selectors[x], y] += abs(test.effect) * test.slope_ratio * distance
-            keys[summary.selectors[x], y].append(test.key)
-    for pair, margin in margins.items():
+    for pair, margin in evidence.selector_margins.items():
         test = evidence.tests[pair]
-        if (
-            test.net_z - parameters.INDEPENDENT_Z
-        ) * test.error * test.slope_ratio < margin * summary.deviations[pair[0]]:
-            yield Finding(pair, UnresolvedReason.SUBGROUP, (test.key, *keys[pair]), keys[pair][0].x)
+        if (test.net_z - parameters.INDEPENDENT_Z) * test.error < margin.effect:
+            yield Finding(pair, UnresolvedReason.SUBGROUP, (test.key, *margin.keys), margin.variable)
 
 
 CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
@@ -241,6 +235,8 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_substitutes,
     check_common_factors,
     check_block_rivals,
+    check_derived_separators,
+    check_derived_causes,
     check_derived_variables,
     check_derived_effects,
     check_selectors,

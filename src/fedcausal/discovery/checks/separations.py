@@ -7,6 +7,12 @@ from fedcausal.independence.family.verdicts import Pair, Test, compute_notable_e
 from fedcausal.protocol.tester import Verdict
 
 
+def find_separation(evidence: Evidence, pair: Pair) -> Test | None:
+    """Return the test that separates `pair` if no check has a finding: given its parents, or another set."""
+    test = evidence.tests[pair]
+    return test if test.verdict == Verdict.INDEPENDENT else find_separating_challenge(evidence, pair)
+
+
 def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
     """Return a test that separates `pair` although its parents do not, unless it may be a cancellation.
 

@@ -114,13 +114,17 @@ def _find_similar_variables(summary: Summary, variable: int) -> NDArray[np.bool_
 def _list_effect_sets(
     summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders
 ) -> Iterator[frozenset[int]]:
-    """Yield the sets that separate `x` from a main input `y`, if it is an effect of the derived variable."""
+    """Yield the sets that separate `x` from an input `y`, if it is an effect of the derived variable.
+
+    Such an `x` is linked to the main input, and precedes it only in a wrong order.
+    """
     x, y, given, _ = test.key
     for derived, inputs in summary.inputs.items():
-        if (
-            y == summary.main_inputs[derived]
-            and x not in inputs
-            and not neighbourhoods.is_excluded[derived, x]
+        if y not in inputs or x in inputs or neighbourhoods.is_excluded[derived, x]:
+            continue
+        main_input, get_position = summary.main_inputs[derived], orders.consensus.index
+        if y == main_input or (
+            neighbourhoods.is_linked[x, main_input] and get_position(x) < get_position(main_input)
         ):
             causes = np.flatnonzero(orders.parent_shares[x] > 0.5).tolist()
             yield summary.add_selectors(given.union(causes) - inputs | {derived}) - {x, y}

@@ -34,10 +34,6 @@ _INTERCEPT, _SHARE_EXPONENT, _RATIO_EXPONENT, _HIDDEN_EXPONENT = 0.45, 0.5, 0.55
 _PRIOR_EFFECT_COUNT, _PRIOR_VARIABLE_COUNT = 0.5, 8
 # A stronger effect says little about the rate of the effects that a test can miss.
 _MAX_COUNTED_EFFECT = 0.3
-# The separated pairs are expected to hide at most this share of the notable edges, or this many.
-_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.005, 0.25
-# A pair with a smaller probability is always separated. Otherwise about 30 pairs are listed for each edge.
-_MIN_PROBABILITY_LIMIT = 0.035
 
 
 def estimate_edge_probabilities(
@@ -91,22 +87,6 @@ def estimate_edge_probabilities(
         + _HIDDEN_EXPONENT * compute_log(hidden_ratios)
     )
     return probabilities
-
-
-def find_probability_limit(summary: Summary, columns: TestColumns, probabilities: Floats) -> float:
-    """Return the probability of an edge from which a pair of `columns` is not separated.
-
-    The probabilities of the separated pairs add up to the expected number of the edges that they hide. The
-    limit keeps that below a share of all notable edges, like the rule of Newton et al. (Biostatistics 2004).
-    """
-    is_independent = columns.verdicts == Verdict.INDEPENDENT
-    is_notable = columns.effects > compute_notable_effects(summary, columns.x, columns.y)
-    values = np.sort(probabilities[columns.x, columns.y][is_independent])
-    sums = np.append(0, values.cumsum())
-    edge_count = sums[-1] + np.count_nonzero(is_notable & ~is_independent)
-    separated_count = np.searchsorted(sums[1:], max(_MAX_MISSED_SHARE * edge_count, _MAX_MISSED_COUNT))
-    limit = np.append(values, 1)[separated_count]
-    return float(limit.clip(_MIN_PROBABILITY_LIMIT, parameters.MAX_EDGE_PROBABILITY))
 
 
 def _compute_likelihood_ratios(groups: Indices, z_scores: Floats, unit_scores: Floats) -> Floats:

@@ -297,9 +297,9 @@ class PairExplainer:
         return replace(explanation, tests=evidence.explain_tests(separation, explanation.holding_sites))
 
     def _explain_absence(self, x: str, y: str) -> Explanation:
-        headline = f"{join_names([x, y])} are never observed together"
+        headline = f"{join_names([x, y])} are observed together in too few records, or in none"
         paragraph = (
-            "No site of this roster holds usable data on both, so no test of the pair exists. "
+            "No test of the pair exists, or it lacks the power to exclude a notable effect. "
             "The missing edge is not evidence that they are unrelated."
         )
         return self._start_explanation(x, y, "never_observed", headline, [paragraph])

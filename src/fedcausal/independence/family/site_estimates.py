@@ -62,8 +62,8 @@ def select_deciding_rows(owners: Indices, estimates: Estimates, notable_effects:
     """
     verdicts, sizes = judge_estimates(estimates, notable_effects), np.abs(estimates.effects)
     is_first = np.diff(owners, prepend=-1) > 0
-    # Only the first feature has to be precise.
-    is_match = is_first | (sizes > parameters.INDEPENDENT_Z * estimates.errors)
+    # Only the first feature has to be precise. The variance between sites can hide their effects in a mean.
+    is_match = is_first | (sizes > parameters.INDEPENDENT_Z * estimates.errors) | _judge_sites(estimates)[0]
     is_match &= verdicts != Verdict.INDEPENDENT
     net_z_scores = np.where(is_match, (sizes - estimates.misfits) / estimates.errors, 0)
     return np.lexsort((-net_z_scores, ~(is_match & (verdicts == Verdict.DEPENDENT)), ~is_match, owners))[

@@ -1,0 +1,57 @@
+"""Bounds the effect that a selector gets from the variables of its subgroup.
+
+A test counts such a variable as its mean outside the subgroup. If it really acts as another value there, such
+as level 0, the difference appears as an effect of the selector, given any set.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.skeleton.parent_selection import Parents
+from fedcausal.independence.family import parameters
+from fedcausal.independence.family.verdicts import Pair, Test, TestKey
+from fedcausal.independence.moment.summary import Summary
+from fedcausal.protocol.tester import Verdict
+
+# The distance of that value from the subgroup's mean: as a multiple of the distance of level 0 for a binary
+# variable, and in standard deviations for any other.
+_LEVEL_DISTANCE_RATIO, _EXTREME_DISTANCE = 1.2, 2.0
+
+
+class SelectorMargin(NamedTuple):
+    # On the scale of the test of the selector and the child.
+    effect: float
+    # The tests of the child with the subgroup's variables, and the first of those variables.
+    keys: tuple[TestKey, ...]
+    variable: int
+
+
+def compute_selector_margins(
+    summary: Summary, orders: Orders, parents: Parents, tests: Mapping[Pair, Test]
+) -> dict[Pair, SelectorMargin]:
+    """Return the margin of each pair (selector, child) whose child may have a cause in the subgroup."""
+    margins, positions = dict[Pair, SelectorMargin](), orders.positions
+    for y in (item for item in orders.consensus if item not in summary.inputs):
+        for x, selector in sorted(summary.selectors.items()):
+            if x in parents[y]:
+                test = tests[x, y]
+                effect = abs(test.effect) * test.slope_ratio / tests[selector, y].slope_ratio
+            elif (
+                y in parents[x]
+                and (selector, y) in tests
+                and tests[selector, y].verdict != Verdict.INDEPENDENT
+                and (positions[:, x] < positions[:, y]).mean() > parameters.MIN_LINK_SHARE
+            ):
+                test = tests[y, x]
+                effect = abs(test.effect)
+            else:
+                continue
+            distance = _EXTREME_DISTANCE
+            if summary.is_binary(x):
+                distance = _LEVEL_DISTANCE_RATIO * summary.prevalences[x] / summary.deviations[x]
+            # Among the records with y, the subgroup's mean can differ.
+            effect *= (distance + summary.mean_shifts[x, y]) * summary.deviations[selector]
+            total, keys, variable = margins.get((selector, y), (0.0, (), x))
+            margins[selector, y] = SelectorMargin(total + effect, (*keys, test.key), variable)
+    return margins

@@ -1,0 +1,67 @@
+"""Tests that could not see an effect separate no pair."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family.verdicts import Test as Record
+from fedcausal.independence.family.verdicts import TestKey as Key
+from fedcausal.protocol.tester import Verdict
+from testbed.accuracy_cases import add_noise
+from testbed.accuracy_harness import Case, find_errors, search_case
+from tests.accuracy.test_clinical_shapes import draw_binary
+
+PAIR_COUNT = 15
+
+
+def generate_rare_pairs(rng, row_count, site_index):
+    columns = {}
+    for index in range(PAIR_COUNT):
+        cause = rng.random(row_count) < 0.03
+        effect = draw_binary(rng, np.log(1.5 + index / 4) * cause - 3.5)
+        columns |= {f"cause{index:02}": cause, f"effect{index:02}": effect}
+    return columns
+
+
+RARE_PAIRS = Case(generate_rare_pairs, " ".join(f"cause{i:02}>effect{i:02}" for i in range(PAIR_COUNT)))
+
+
+def test_rare_conditions_at_small_sites_are_neither_separated_nor_listed_as_edges():
+    graph = search_case(RARE_PAIRS, (30_000,) * 3).graph
+
+    assert find_errors(RARE_PAIRS, graph).keys() <= {"unresolved"}
+    assert len(graph.edges) < 2 * PAIR_COUNT < len(graph.never_observed)
+
+
+def test_rare_conditions_with_enough_records_are_all_decided():
+    graph = search_case(RARE_PAIRS, (500_000,) * 3).graph
+
+    assert find_errors(RARE_PAIRS, graph).keys() <= {"unresolved"}
+    assert graph.never_observed == ()
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_levels_whose_effects_differ_between_sites_are_not_separated(seed):
+    def generate_columns(rng, row_count, site_index):
+        shares = np.array([0.62, 0.17, 0.13, 0.08]) * np.exp(
+            np.random.default_rng(site_index).normal(0, 1.2, 4)
+        )
+        group = rng.choice(4, row_count, p=shares / shares.sum())
+        log_odds = np.array([0, 0.3, -0.3, 0])[group] * (1 + (-1) ** site_index * 0.9) - 2.5
+        columns = {"group": group, "disease": draw_binary(rng, log_odds)}
+        return columns | {name: add_noise(rng, 0.5 * (group == 0)) for name in "ab"}
+
+    case = Case(generate_columns, "group>disease group>a group>b", {"group": ("categorical", 4)})
+    assert find_errors(case, search_case(case, (100_000,) * 4, seed).graph).keys() <= {"unresolved"}
+
+
+@pytest.mark.parametrize(("effect", "expected"), [(0.017, Verdict.INCONCLUSIVE), (0.034, Verdict.DEPENDENT)])
+def test_small_effect_of_the_moments_is_no_dependence_if_an_imprecise_family_shows_none(effect, expected):
+    summary = SimpleNamespace(notable_effects=np.full((2, 2), 0.05), is_categorical=lambda _: False)
+    evidence = Evidence(SimpleNamespace(summary=summary, is_table_test=lambda _: False), None, None, {})
+    moment_test = Record(Key(0, 1, frozenset()), Verdict.DEPENDENT, effect, effect / 7)
+    family_test = Record(Key(0, 1, frozenset(), 0), Verdict.INDEPENDENT, 0.6 * effect, effect / 3)
+
+    assert evidence._choose_test(moment_test, family_test).verdict == expected
