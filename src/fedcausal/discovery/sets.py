@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedcausal.graph.bitsets import pack_words
 from fedcausal.independence.moment.covariances import Indices
-from fedcausal.numerics.compilation import compile_shared_subroutine
+from fedcausal.numerics.compilation import compile_subroutine, count_bits
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.tester import NO_VARIABLE
 
@@ -42,24 +42,19 @@ class SiteCoverage:
         # Sites with the same variables count once, and those with the most come first.
         distinct = site_variables[np.sort(np.unique(site_variables, axis=0, return_index=True)[1])]
         self.site_variables = distinct[np.argsort(-distinct.sum(axis=1), kind="stable")]
-        self._site_sets = pack_words(self.site_variables)
+        self._site_sets, self._holders = pack_words(self.site_variables), pack_words(self.site_variables.T)
 
     def restrict_sets(self, x: Indices, y: Indices, sets: Sets) -> Sets:
         """Return the largest part of each set that one site holds together with x and y."""
         return _restrict_sets(self._site_sets, self.site_variables, x, y, sets)
 
-    def count_holders(self, x: Indices, y: Indices, sets: Sets, limit: int | None = None) -> Indices:
-        """No count exceeds `limit`."""
-        return _count_holders(self._site_sets, self.site_variables, x, y, sets, limit or len(self._site_sets))
+    def count_holders(self, x: Indices, y: Indices, sets: Sets) -> Indices:
+        return _count_holders(self._holders, x, y, sets)
 
 
-@compile_shared_subroutine
-def _count_bits(word: np.uint64) -> int:
-    count = 0
-    while word:
-        word &= word - np.uint64(1)
-        count += 1
-    return count
+@compile_subroutine
+def _find_lowest_bit(word: np.uint64) -> int:
+    return count_bits(~word & (word - np.uint64(1)))
 
 
 @compile_cached()
@@ -69,7 +64,7 @@ def _list_members(sets: Sets, rows: NDArray[np.int16]) -> None:
         for index in range(sets.shape[1]):
             word = sets[row, index]
             while word:
-                rows[row, column] = 64 * index + _count_bits(~word & (word - np.uint64(1)))
+                rows[row, column] = 64 * index + _find_lowest_bit(word)
                 word &= word - np.uint64(1)
                 column += 1
 
@@ -85,7 +80,7 @@ def _restrict_sets(
             if least_count and site_variables[site, x[row]] and site_variables[site, y[row]]:
                 lost_count = 0
                 for index in range(sets.shape[1]):
-                    lost_count += _count_bits(sets[row, index] & ~site_sets[site, index])
+                    lost_count += count_bits(sets[row, index] & ~site_sets[site, index])
                 if lost_count < least_count:
                     best_site, least_count = site, lost_count
         for index in range(sets.shape[1]):
@@ -94,17 +89,16 @@ def _restrict_sets(
 
 
 @compile_cached()
-def _count_holders(
-    site_sets: Sets, site_variables: NDArray[np.bool_], x: Indices, y: Indices, sets: Sets, limit: int
-) -> Indices:
+def _count_holders(holders: Sets, x: Indices, y: Indices, sets: Sets) -> Indices:
+    """`holders` has the set of the sites of each variable."""
     counts = np.zeros(len(sets), np.int64)
     for row in range(len(sets)):
-        for site in range(len(site_sets)):
-            if site_variables[site, x[row]] and site_variables[site, y[row]]:
-                lost = np.uint64(0)
-                for index in range(sets.shape[1]):
-                    lost |= sets[row, index] & ~site_sets[site, index]
-                counts[row] += lost == 0
-                if counts[row] == limit:
-                    break
+        for column in range(holders.shape[1]):
+            sites = holders[x[row], column] & holders[y[row], column]
+            for index in range(sets.shape[1]):
+                word = sets[row, index]
+                while word:
+                    sites &= holders[64 * index + _find_lowest_bit(word), column]
+                    word &= word - np.uint64(1)
+            counts[row] += count_bits(sites)
     return counts

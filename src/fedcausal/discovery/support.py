@@ -3,6 +3,8 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
@@ -41,14 +43,12 @@ class Support(NamedTuple):
 def measure_support(evidence: Evidence, pairs: Sequence[Pair]) -> list[Support]:
     groups = [[evidence.tests[pair], *evidence.open_challenges.get(pair, ())] for pair in pairs]
     verdicts = evidence.tester.replicate_verdicts([test for group in groups for test in group])
-    supports, start = [], 0
-    for group in groups:
-        is_dependent = verdicts[start : start + len(group)] == Verdict.DEPENDENT
-        is_undecided = ~is_dependent.all(axis=0) & (verdicts[start] != Verdict.INDEPENDENT)
-        shares = (is_dependent.all(axis=0), is_undecided, is_dependent[0])
-        supports.append(Support(*(float(item.mean()) for item in shares)))
-        start += len(group)
-    return supports
+    sizes = np.array(list(map(len, groups)), np.int64)
+    starts, is_dependent = sizes.cumsum() - sizes, verdicts == Verdict.DEPENDENT
+    are_all_dependent = np.logical_and.reduceat(is_dependent, starts)
+    is_undecided = ~are_all_dependent & (verdicts[starts] != Verdict.INDEPENDENT)
+    shares = (item.mean(axis=1).tolist() for item in (are_all_dependent, is_undecided, is_dependent[starts]))
+    return list(map(Support, *shares))
 
 
 def is_biased(findings: Sequence[Finding[TestKey]]) -> bool:

@@ -4,6 +4,7 @@ import numpy as np
 
 from fedcausal.independence.inspection import Inspector
 from fedcausal.independence.records import Records
+from fedcausal.numerics.structured import store_items
 from fedcausal.protocol.tester import Method, TestBatch, concatenate_batches
 
 # Stepwise selection has thousands of batches of a few tests.
@@ -24,7 +25,7 @@ class CommitBuffer:
         is_decided, records = self._inspector.decided_tests.find_records(batch)
         if len(rows := np.flatnonzero(~is_decided)):
             undecided, pending = batch.select_rows(rows), self._pending[batch.method]
-            records[rows] = computed = self._inspector.load_engine().compute_records(undecided)
+            store_items(records, rows, computed := self._inspector.load_engine().compute_records(undecided))
             pending.append((undecided, computed))
             if sum(len(item) for item, _ in pending) >= _MIN_COMMIT_SIZE:
                 self.commit_tests()

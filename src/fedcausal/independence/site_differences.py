@@ -7,6 +7,7 @@ journal/site-differences.md has the measurements behind the limits.
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import cached_property
+from operator import sub
 from typing import Literal
 
 import msgspec
@@ -237,9 +238,11 @@ def _format_heap(value: float, quantiles: Sequence[float]) -> str:
 
 
 def _compare_codings(own: SiteMarginal, other: SiteMarginal) -> str:
+    distance = math.fsum(map(abs, map(sub, own.shares, other.shares))) / 2
+    if distance <= _MIN_PERMUTED_DISTANCE and all(own.shares) and all(other.shares):
+        return ""
     levels, pairs = own.marginal.variable.levels, list(zip(own.shares, other.shares, strict=True))
     noise = GATE_NOISE_RATIO * max(own.share_noise, other.share_noise)
-    distance = math.fsum(abs(first - second) for first, second in pairs) / 2
     if distance > _MIN_PERMUTED_DISTANCE + noise / 2:
         sorted_pairs = zip(sorted(own.shares), sorted(other.shares), strict=True)
         sorted_distance = math.fsum(abs(first - second) for first, second in sorted_pairs) / 2

@@ -92,7 +92,7 @@ def list_remote_triples(
     ends, x = np.nonzero(is_dependent[middle] & is_separated[y])
     y, middle = y[ends], middle[ends]
     sets = separations.sets[order_pairs(x, middle)] | create_singletons(middle, problem.word_count)
-    rows = np.flatnonzero(problem.coverage.count_holders(x, y, sets, limit=1) == 0)
+    rows = np.flatnonzero(problem.coverage.count_holders(x, y, sets) == 0)
     rows = rows[~find_members(separations.sets[order_pairs(x[rows], y[rows])], middle[rows])]
     rows = rows[np.lexsort((-problem.marginals.effect[x[rows], middle[rows]], ends[rows]))]
     rows = rows[np.diff(ends[rows], prepend=-1) > 0]

@@ -23,6 +23,7 @@ from fedcausal.independence.moment.bases import TESTED_DEGREE
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.numerics.compilation import compile_short_kernel, compile_subroutine
 from fedcausal.numerics.linear_algebra import solve_stacks
+from fedcausal.numerics.structured import copy_items
 from fedcausal.protocol.tester import Verdict
 
 # Smaller correlations with a term are ignored.
@@ -134,7 +135,7 @@ class OmittedTerms:
             effects > misfits + biases + biases + parameters.DEPENDENT_Z * errors,
             biases < np.maximum(small_effects, parameters.INDEPENDENT_Z * errors),
         )
-        fields = table.fields.copy()
+        fields = copy_items(table.fields)
         fields["lack_of_fit"][rows] += biases
         fields["verdict"][rows[~is_decided]] = Verdict.INCONCLUSIVE
         return TestTable(fields, table.sets)

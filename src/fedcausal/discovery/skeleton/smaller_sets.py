@@ -4,6 +4,7 @@ That happens if no site holds the pair with all parents, if few records do, or i
 """
 
 import math
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -41,9 +42,13 @@ def list_smaller_sets(
     """Return the empty set, and subsets of the candidates that are predicted to separate the pair."""
     counts = summary.pair_counts[:, x, y]
     sites = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
-    is_held = (summary.pair_counts[sites, x] > 0) & (summary.pair_counts[sites, y] > 0) & is_candidate
-    is_held[:, [x, y]] = False
-    pools = list(dict.fromkeys(tuple(np.flatnonzero(row).tolist()) for row in is_held))[:_MAX_SITE_COUNT]
+    candidates = np.flatnonzero(is_candidate)
+    candidates = candidates[(candidates != x) & (candidates != y)]
+    is_held = (summary.pair_counts[sites[:, None], x, candidates] > 0) & (
+        summary.pair_counts[sites[:, None], y, candidates] > 0
+    )
+    patterns = list(dict.fromkeys(map(tuple, is_held.tolist())))[:_MAX_SITE_COUNT]
+    pools = [tuple(compress(candidates.tolist(), pattern)) for pattern in patterns]
     sets = [summary.add_selectors(_select_members(summary, x, y, pool)) - {x, y} for pool in pools]
     return list(dict.fromkeys([frozenset(), *sets]))
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, create_key, create_test
 from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.numerics.structured import copy_items, select_items, store_items
 from fedcausal.protocol.tester import NO_VARIABLE, Verdict
 
 # The `regression` of a moment test.
@@ -72,11 +73,11 @@ class TestTable:
         )
 
     def select_rows(self, rows: Rows) -> "TestTable":
-        return TestTable(self.fields[rows], self.sets)
+        return TestTable(select_items(self.fields, rows), self.sets)
 
     def replace_rows(self, rows: Indices, other: "TestTable") -> "TestTable":
-        fields = self.fields.copy()
-        fields[rows] = other.fields
+        fields = copy_items(self.fields)
+        store_items(fields, rows, other.fields)
         fields["set_index"][rows] += len(self.sets)
         return TestTable(fields, [*self.sets, *other.sets])
 
@@ -88,8 +89,11 @@ class TestTable:
 
     def index_sets(self) -> tuple[list[frozenset[int]], Indices]:
         """Return the sets that are in use, and the index among them of each test's set."""
-        used, indices = np.unique(self.fields["set_index"], return_inverse=True)
-        return [self.sets[index] for index in used.tolist()], indices
+        is_used, indices = np.zeros(len(self.sets), np.bool_), self.fields["set_index"].astype(np.int64)
+        is_used[indices] = True
+        return [self.sets[index] for index in np.flatnonzero(is_used).tolist()], (is_used.cumsum() - 1)[
+            indices
+        ]
 
     def stack_sets(self) -> NDArray[np.int16]:
         """Return [test, member]: each set in ascending order, padded with NO_VARIABLE."""
@@ -146,7 +150,7 @@ class PairTable(Mapping[Pair, Test]):
         return len(self.table.fields)
 
     def __iter__(self) -> Iterator[Pair]:
-        return zip(self.table.fields["x"].tolist(), self.table.fields["y"].tolist(), strict=True)
+        return ((x, y) for index, y in enumerate(self._order) for x in self._order[:index])
 
     def __contains__(self, pair: Any) -> bool:
         return self._positions[pair[0]] < self._positions[pair[1]]
@@ -172,6 +176,7 @@ class PairTable(Mapping[Pair, Test]):
         return np.asarray(later * (later - 1) // 2 + earlier)
 
     def select_tests(self, rows: Rows) -> dict[Pair, Test]:
+        """The result has the pairs of the tests' own keys."""
         return {test.key.pair: test for test in self.table.select_rows(rows).list_tests()}
 
     def select_verdicts(self, *verdicts: Verdict) -> dict[Pair, Test]:

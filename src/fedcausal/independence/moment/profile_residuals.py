@@ -49,8 +49,10 @@ class ProfileResiduals(NamedTuple):
 
     def measure_pair(self, correlations: Correlations, x: int, y: int, given: frozenset[int]) -> list[float]:
         """Like `measure_deviations`, for one test."""
-        columns = (np.array([item], np.int16) for item in (x, y, sorted(given)))
-        return list(self.measure_deviations(correlations, *columns)[:, 0].tolist())
+        if not len(self.covariances):
+            return [0.0, 0.0]
+        key = np.array([[x, y, *sorted(given)]], np.int16)
+        return list(self.measure_deviations(correlations, key[0, :1], key[0, 1:2], key[:, 2:])[:, 0].tolist())
 
 
 @dataclass(frozen=True)
@@ -61,7 +63,9 @@ class SiteProfiles:
     columns: Indices
     profiles: list[WeightedProfile]
     signs: Floats
+    # The selections of `select_variables` share the first, whose rows are by column.
     _residuals: dict[tuple[Spline, ...], ProfileResiduals] = field(default_factory=dict)
+    _fits: dict[tuple[Spline, ...], ProfileResiduals] = field(default_factory=dict, init=False)
 
     def select_variables(self, variables: Sequence[int]) -> "SiteProfiles":
         return replace(self, columns=self.columns[list(variables)])
@@ -72,12 +76,15 @@ class SiteProfiles:
         A site's own slopes stay in the residuals: the noise on a spline's information is so large that a
         family's fit hardly moves them from the pooled ones.
         """
+        if fit := self._fits.get(splines):
+            return fit
         if splines not in self._residuals:
             self._residuals[splines] = measure_residuals(
                 fit_shared_slopes(self.profiles, splines), self.signs
             )
         rows, covariances = self._residuals[splines]
-        return ProfileResiduals(np.append(rows, NO_VARIABLE)[self.columns], covariances)
+        fit = self._fits[splines] = ProfileResiduals(np.append(rows, NO_VARIABLE)[self.columns], covariances)
+        return fit
 
 
 def select_profiles(profiles: Sequence[WeightedProfile], signs: Floats) -> SiteProfiles:
