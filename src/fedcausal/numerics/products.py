@@ -16,7 +16,13 @@ from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine
-from fedcausal.numerics.simd import REGISTER_LANE_COUNT, add_paired_products, get_array_data, shuffle_lanes
+from fedcausal.numerics.simd import (
+    REGISTER_LANE_COUNT,
+    add_paired_products,
+    emit_rounded_product,
+    get_array_data,
+    shuffle_lanes,
+)
 from fedcausal.numerics.tiles import Tile, get_column_pointer
 
 Sums = NDArray[np.int64]
@@ -54,6 +60,19 @@ def _sum_vectors(builder: Any, vectors: Sequence[Any]) -> Any:
     return builder.add(*(builder.sext(functools.reduce(builder.add, groups[i::2]), _TOTALS) for i in (0, 1)))
 
 
+def _get_words(builder: Any, column: Any, row: Any) -> Any:
+    return builder.bitcast(builder.gep(column, [row]), _WORDS.as_pointer())
+
+
+def _add_totals(builder: Any, slots: Sequence[Any], sums: Any, offset: Any) -> None:
+    """Add the sum of the lanes of each of `slots` to `sums`, from `offset` on."""
+    for start in range(0, len(slots), _TOTALS.count):
+        total = _sum_vectors(builder, [builder.load(slot) for slot in slots[start : start + _TOTALS.count]])
+        target = builder.gep(sums, [builder.add(offset, _INT64(start))])
+        target = builder.bitcast(target, _TOTALS.as_pointer())
+        builder.store(builder.add(builder.load(target, align=8), total), target, align=8)
+
+
 def _create_block_adder(is_needed: Callable[[int, int], bool]) -> Any:
     """Return a function that adds the dot product of the columns `left[i]` and `right[j]`, over the rows from
     `start` to `stop`, to `sums[offset + BLOCK_WIDTH * i + j]` if `is_needed(i, j)`.
@@ -71,20 +90,13 @@ def _create_block_adder(is_needed: Callable[[int, int], bool]) -> Any:
         slots = {pair: cgutils.alloca_once_value(builder, _ZERO_SUMS) for pair in pairs}
         with cgutils.for_range_slice(builder, *arguments[3:5], _INT64(REGISTER_LANE_COUNT)) as (row, _):
             left_values, right_values = (
-                [
-                    builder.load(builder.bitcast(builder.gep(column, [row]), _WORDS.as_pointer()), align=2)
-                    for column in columns
-                ]
+                [builder.load(_get_words(builder, column, row), align=2) for column in columns]
                 for columns in (left, right)
             )
             for i, j in sorted(pairs, key=lambda pair: pair[::-1]):
                 if is_needed(i, j):
                     add_paired_products(builder, slots[i, j], left_values[i], right_values[j])
-        for start in range(0, len(pairs), _TOTALS.count):
-            total = _sum_vectors(builder, [builder.load(slots[pair]) for pair in pairs[start:][:8]])
-            target = builder.gep(sums, [builder.add(arguments[6], _INT64(start))])
-            target = builder.bitcast(target, _TOTALS.as_pointer())
-            builder.store(builder.add(builder.load(target, align=8), total), target, align=8)
+        _add_totals(builder, list(slots.values()), sums, arguments[6])
 
     def define_signature(
         typing_context: Any, tile: Any, left: Any, right: Any, start: Any, stop: Any, sums: Any, offset: Any
@@ -99,6 +111,45 @@ add_rectangle, _add_triangle = (
     _create_block_adder(lambda i, j: True),
     _create_block_adder(lambda i, j: i >= j),
 )
+
+
+@intrinsic
+def add_rectangle_and_scale(
+    typing_context: Any, tile: Any, left: Any, right: Any, target_column: Any, stop: Any, sums: Any
+) -> Any:
+    """Like `add_rectangle` from row 0, for the first two of the three columns `left`.
+
+    Also store the `multiply_rounded` of each of `right` and the third, from `target_column` on. A target may
+    be one of `right` up to its own position.
+    """
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        data, totals = (get_array_data(context, builder, signature, arguments, index) for index in (0, 5))
+        left_columns, right_columns, targets = (
+            [get_column_pointer(builder, data, column) for column in columns]
+            for columns in (
+                *(cgutils.unpack_tuple(builder, item) for item in arguments[1:3]),
+                [builder.add(arguments[3], _INT64(index)) for index in range(BLOCK_WIDTH)],
+            )
+        )
+        slots = [cgutils.alloca_once_value(builder, _ZERO_SUMS) for _ in range(2 * BLOCK_WIDTH)]
+        with cgutils.for_range_slice(builder, _INT64(0), arguments[4], _INT64(REGISTER_LANE_COUNT)) as (
+            row,
+            _,
+        ):
+            *left_values, factors = (
+                builder.load(_get_words(builder, item, row), align=2) for item in left_columns
+            )
+            for index, (column, target) in enumerate(zip(right_columns, targets, strict=True)):
+                values = builder.load(_get_words(builder, column, row), align=2)
+                for slot, other in zip(slots[index::BLOCK_WIDTH], left_values, strict=True):
+                    add_paired_products(builder, slot, other, values)
+                scaled = emit_rounded_product(builder, values, factors)
+                builder.store(scaled, _get_words(builder, target, row), align=2)
+        _add_totals(builder, slots, totals, _INT64(0))
+
+    tuples = (types.UniTuple(types.int64, count) for count in (3, BLOCK_WIDTH))
+    return types.void(tile, *tuples, types.int64, types.int64, sums), generate_code
 
 
 @compile_shared_subroutine

@@ -143,9 +143,15 @@ def _truncate_floats(builder: Any, values: Any) -> Any:
     return builder.trunc(builder.fptosi(values, _INTEGERS), _SHORTS)
 
 
-def _multiply_high(builder: Any, first: Any, second: Any) -> Any:
-    products = builder.mul(builder.sext(first, _INTEGERS), builder.sext(second, _INTEGERS))
-    return builder.trunc(builder.lshr(products, ir.Constant(_INTEGERS, [16] * LANE_COUNT)), _SHORTS)
+def emit_rounded_product(builder: Any, first: Any, second: Any) -> Any:
+    """Return the nearest integers to `first * second / 2**14`, of int16 lanes with `first` under 2**12."""
+    count = first.type.count
+    wide_type = ir.VectorType(ir.IntType(32), count)
+    ones = ir.Constant(first.type, [1] * count)
+    scaled = builder.shl(first, ir.Constant(first.type, [3] * count))
+    products = builder.mul(builder.sext(scaled, wide_type), builder.sext(second, wide_type))
+    high_halves = builder.trunc(builder.lshr(products, ir.Constant(wide_type, [16] * count)), first.type)
+    return builder.ashr(builder.add(high_halves, ones), ones)
 
 
 _define_operator(operator.add, ir.IRBuilder.fadd)
@@ -161,11 +167,9 @@ compute_square_roots = _create_unary(_call_llvm("sqrt", _FLOATS), FLOAT_LANES, F
 select_smaller = _create_binary(_select_first("<"), FLOAT_LANES)
 select_larger = _create_binary(_select_first(">"), FLOAT_LANES)
 
-# These lanes hold int16 in two's complement. The products give the lower and the upper 16 bits.
+# These lanes hold int16 in two's complement. The product gives the lower 16 bits.
 multiply_low = _create_binary(ir.IRBuilder.mul, SHORT_LANES)
-multiply_high_signed = _create_binary(_multiply_high, SHORT_LANES)
-shift_right_signed = _create_binary(ir.IRBuilder.ashr, SHORT_LANES)
-add_wrapped = _create_binary(ir.IRBuilder.add, SHORT_LANES)
+multiply_rounded = _create_binary(emit_rounded_product, SHORT_LANES)
 
 
 @intrinsic

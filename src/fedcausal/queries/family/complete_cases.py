@@ -5,11 +5,12 @@ missing values, and those with a subgroup. A record adds 0 or 1 to the count of 
 """
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import compile_kernel, compile_subroutine, count_bits
+from fedcausal.numerics.compilation import compile_subroutine, count_bits
 from fedcausal.numerics.tiles import TILE_ROW_COUNT, find_code
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.queries.family.answer import get_triangle_indices
@@ -26,14 +27,20 @@ _INTERSECT, _STORE, _COUNT, _RESET = range(4)
 _EMPTY_GROUP = -1
 
 GATE_RHO_SHARE = 0.08
+# The words of one tile's bitmap.
+WORD_COUNT = TILE_ROW_COUNT // 64
+
+
+class CaseProgram(NamedTuple):
+    # For each of `CompleteCases.variable_names`.
+    missing_codes: NDArray[np.uint16]
+    instructions: Integers
 
 
 class CompleteCases:
     def __init__(self, models: Sequence[Model], tables: FeatureTables) -> None:
         self.variable_names = sorted({name for model in models for name in model.variable_names})
-        self._missing_codes = np.array(
-            [tables.get_missing_code(name) for name in self.variable_names], np.uint16
-        )
+        missing_codes = np.array([tables.get_missing_code(name) for name in self.variable_names], np.uint16)
         # Bitmap 2 i marks the records that have variable i, and 2 i + 1 also those outside its subgroup.
         bitmaps = {name: 2 * index for index, name in enumerate(self.variable_names)}
         instructions, name_counts = [], list[int]()
@@ -42,7 +49,7 @@ class CompleteCases:
         for position, model in enumerate(models):
             required = [bitmaps[name] for name in model.outcome_names]
             required += [bitmaps[name] + 1 for name in model.required_names]
-            instructions += [(_INTERSECT, bitmap, 0, 0, 0) for bitmap in required]
+            instructions += [(_RESET, 0, 0, 0, 0), *((_INTERSECT, bitmap, 0, 0, 0) for bitmap in required)]
             instructions.append((_STORE, position, 0, 0, 0))
             # Requiring the nearly complete optional variables in every count gives a lower bound on each.
             instructions += [
@@ -59,15 +66,8 @@ class CompleteCases:
                     operands = [bitmaps[name] for name in names] + required[:1] * (4 - len(names))
                     instructions.append((_COUNT, operands[0], operands[1], operands[2], operands[3]))
             self._entry_groups.append(groups[entry_sets])
-            instructions.append((_RESET, 0, 0, 0, 0))
-        self._instructions, self._name_counts = np.array(instructions, np.int64), np.array(name_counts)
-        self.group_count = len(name_counts)
-
-    def find_complete_rows(self, codes: NDArray[np.uint16], counts: Integers) -> Bitmaps:
-        """Return each model's bitmap, and add to `counts`. `codes` starts with `variable_names`."""
-        return _intersect_bitmaps(
-            codes, self._missing_codes, len(self._entry_groups), self._instructions, counts
-        )
+        self.program = CaseProgram(missing_codes, np.array(instructions, np.int64))
+        self._name_counts, self.group_count = np.array(name_counts), len(name_counts)
 
     def apply_gate(self, counts: Integers, mechanism: Mechanism) -> list[NDArray[np.bool_]]:
         """Return for each model which packed information entries pass. A score has its diagonal's group.
@@ -104,51 +104,47 @@ def _list_partial_sets(model: Model) -> tuple[list[tuple[str, ...]], NDArray[np.
 
 
 @compile_subroutine
-def _build_bitmaps(codes: NDArray[np.uint16], missing_codes: NDArray[np.uint16], word_count: int) -> Bitmaps:
-    bitmaps, found = (
-        np.empty((2 * len(missing_codes), word_count), np.uint64),
-        np.empty(word_count, np.uint64),
-    )
-    is_record = np.zeros(word_count, np.uint64)
-    for row in range(0, codes.shape[1], 64):
-        is_record[row // 64] = ~np.uint64(0) >> np.uint64(max(row + 64 - codes.shape[1], 0))
-    for index in range(len(missing_codes)):
-        has_value, is_known = bitmaps[2 * index], bitmaps[2 * index + 1]
-        find_code(codes[index], missing_codes[index], is_known)
-        find_code(codes[index], UNKNOWN_CODE, found)
-        find_code(codes[index], OUTSIDE_CODE, has_value)
-        for word in range(word_count):
-            is_known[word] = is_record[word] & ~(is_known[word] | found[word])
-            has_value[word] = is_known[word] & ~has_value[word]
-    return bitmaps
+def mark_known_rows(
+    codes: NDArray[np.uint16], missing_code: int, has_states: bool, has_value: Bitmaps, is_known: Bitmaps
+) -> None:
+    """Write one variable's two bitmaps, for its `codes` in a tile."""
+    find_code(codes, np.int64(missing_code), is_known)
+    if has_states:
+        find_code(codes, UNKNOWN_CODE, has_value)
+        for word in range(WORD_COUNT):
+            is_known[word] |= has_value[word]
+        find_code(codes, OUTSIDE_CODE, has_value)
+    for word in range(WORD_COUNT):
+        count = min(len(codes) - 64 * word, 64)
+        is_record = ~np.uint64(0) >> np.uint64(64 - count) if count > 0 else np.uint64(0)
+        is_known[word] = is_record & ~is_known[word]
+        has_value[word] = is_known[word] & ~has_value[word] if has_states else is_known[word]
 
 
-@compile_kernel
-def _intersect_bitmaps(
-    codes: NDArray[np.uint16],
-    missing_codes: NDArray[np.uint16],
-    model_count: int,
-    instructions: Integers,
-    counts: Integers,
-) -> Bitmaps:
-    word_count = -(-codes.shape[1] // TILE_ROW_COUNT) * (TILE_ROW_COUNT // 64)
-    bitmaps = _build_bitmaps(codes, missing_codes, word_count)
-    complete, rows = np.empty((model_count, word_count), np.uint64), np.full(word_count, ~np.uint64(0))
-    group = 0
-    for operation, first, second, third, fourth in instructions:
-        if operation == _INTERSECT:
-            for word in range(word_count):
-                rows[word] &= bitmaps[first, word]
+@compile_subroutine
+def intersect_bitmaps(instructions: Integers, bitmaps: Bitmaps, complete: Bitmaps, counts: Integers) -> None:
+    """Write each model's bitmap of complete records to `complete`, and add to `counts`.
+
+    The last row of `complete` is overwritten too.
+    """
+    rows, group = complete[-1], 0
+    for index in range(len(instructions)):
+        operation, operand = instructions[index, 0], instructions[index, 1]
+        if operation == _RESET:
+            for word in range(WORD_COUNT):
+                rows[word] = ~np.uint64(0)
+        elif operation == _INTERSECT:
+            first = bitmaps[operand]
+            for word in range(WORD_COUNT):
+                rows[word] &= first[word]
         elif operation == _STORE:
-            for word in range(word_count):
-                complete[first, word] = rows[word]
-        elif operation == _COUNT:
-            count = 0
-            for word in range(word_count):
-                members = bitmaps[first, word] & bitmaps[second, word] & bitmaps[third, word]
-                count += count_bits(rows[word] & members & bitmaps[fourth, word])
+            target = complete[operand]
+            for word in range(WORD_COUNT):
+                target[word] = rows[word]
+        else:
+            first, second, count = bitmaps[operand], bitmaps[instructions[index, 2]], 0
+            third, fourth = bitmaps[instructions[index, 3]], bitmaps[instructions[index, 4]]
+            for word in range(WORD_COUNT):
+                count += count_bits(rows[word] & first[word] & second[word] & third[word] & fourth[word])
             counts[group] += count
             group += 1
-        else:
-            rows[:] = ~np.uint64(0)
-    return complete

@@ -29,25 +29,30 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.numerics.compilation import borrow_arrays, compile_kernel, compile_subroutine, count_bits
-from fedcausal.numerics.products import BLOCK_WIDTH, MAX_ROW_COUNT, Sums, add_gram, add_rectangle
+from fedcausal.numerics.compilation import (
+    borrow_arrays,
+    compile_inline,
+    compile_kernel,
+    compile_subroutine,
+    count_bits,
+)
+from fedcausal.numerics.products import BLOCK_WIDTH, Sums, add_gram, add_rectangle, add_rectangle_and_scale
 from fedcausal.numerics.simd import (
+    CACHE_LINE_SIZE,
     LANE_COUNT,
     Lanes,
-    add_wrapped,
     allocate_aligned,
     broadcast_float,
     compute_square_roots,
     load_lanes,
     load_shorts,
     multiply_add,
-    multiply_high_signed,
     multiply_low,
+    multiply_rounded,
     prefetch_memory,
     round_lanes,
     select_larger,
     select_smaller,
-    shift_right_signed,
     store_lanes,
     unpack_bits,
 )
@@ -63,6 +68,13 @@ from fedcausal.numerics.tiles import (
     look_up_features,
     select_rows,
 )
+from fedcausal.queries.family.codes import BlockCodes, decode_codes, prefetch_codes
+from fedcausal.queries.family.complete_cases import (
+    WORD_COUNT,
+    CaseProgram,
+    intersect_bitmaps,
+    mark_known_rows,
+)
 from fedcausal.queries.family.features import MAX_INTEGER
 
 LINKS = ("identity", "logit", "log")
@@ -76,17 +88,18 @@ FIRST_TERM_COLUMN = 5
 RECORD_COUNT_INDEX, RESIDUAL_SQUARE_INDEX = 0, BLOCK_WIDTH + 1
 BLOCK_SIZE = 2 * BLOCK_WIDTH
 # With more complete records in a tile, copying them takes longer than giving the others a weight of 0.
-_MAX_COPIED_ROW_COUNT = TILE_ROW_COUNT * 7 // 8
+_MAX_COPIED_ROW_COUNT = TILE_ROW_COUNT * 3 // 4
 # The weighted residual is `high + low / LOW_RESIDUAL_DIVISOR`. One column would round a risk of 0.1% by 25%.
 LOW_RESIDUAL_DIVISOR = 64
 # The integer that stands for sqrt(w h / max_variance) = 1.
 ROOT_UNIT = 16384
-_PREFETCHED_ROW_COUNT = 96
+_PREFETCHED_ROW_COUNT, _PREFETCHED_SOURCE_COUNT = 96, 3
 
 MODEL_DTYPE = np.dtype(
     [
         *((name, "i8") for name in ("link", "first_term", "term_count", "mask_row")),
-        *((name, "i8") for name in ("first_sum", "first_copy", "copy_count")),
+        *((name, "i8") for name in ("first_sum", "sum_count", "first_copy", "copy_count")),
+        ("nonzero_count", "i8"),
         *((name, "i8") for name in ("response_column", "exposure_column")),
         # The response is `(integer + response_offset) * response_unit`, and likewise the exposure's share
         # of its largest value.
@@ -103,6 +116,8 @@ MODEL_DTYPE = np.dtype(
 TERM_DTYPE = np.dtype(
     [
         *((name, "i8") for name in ("column", "left", "right")),
+        # In a model's first `nonzero_count` entries: the index of each term whose coefficient is not 0.
+        ("nonzero_index", "i8"),
         *((name, "f4") for name in ("coefficient", "score_precision", "information_precision")),
     ],
     align=True,
@@ -116,7 +131,10 @@ class Program(NamedTuple):
     terms: NDArray[np.void]
     # Pairs of a source and a target column. Each model has a multiple of COPY_WIDTH.
     copies: NDArray[np.int64]
+    # All of its segments read row 0 of the codes. Those of source i start at `segment_starts[i]`.
     lookups: Lookups
+    segment_starts: NDArray[np.int64]
+    cases: CaseProgram
 
 
 class Workspace(NamedTuple):
@@ -124,42 +142,61 @@ class Workspace(NamedTuple):
     selection: Selection
     # For all records of the tile, and for the copied ones.
     remaining: NDArray[np.float32]
+    # One source's codes.
+    codes: NDArray[np.uint16]
+    # Two for each variable, and one for each model: see `complete_cases.py`.
+    variable_bitmaps: NDArray[np.uint64]
+    complete_bitmaps: NDArray[np.uint64]
 
 
-def allocate_workspace(column_count: int) -> Workspace:
+def allocate_workspace(program: Program, column_count: int) -> Workspace:
     tile = allocate_tile(column_count)
     tile[INTERCEPT_COLUMN] = MAX_INTEGER
-    return Workspace(tile, allocate_selection(), allocate_aligned((2, TILE_ROW_COUNT), np.float32))
+    return Workspace(
+        tile,
+        allocate_selection(),
+        allocate_aligned((2, TILE_ROW_COUNT), np.float32),
+        allocate_aligned((1, TILE_ROW_COUNT), np.uint16),
+        allocate_aligned((2 * len(program.cases.missing_codes), WORD_COUNT), np.uint64),
+        allocate_aligned((program.models.shape[1] + 1, WORD_COUNT), np.uint64),
+    )
 
 
 @compile_kernel
-def add_block(
-    program: Program,
-    codes: NDArray[np.uint16],
-    complete_bits: NDArray[np.uint64],
-    workspace: Workspace,
-    sums: Sums,
-) -> None:
-    """`complete_bits` has a bitmap of the complete records for each model, padded with 0 to whole tiles."""
-    program, codes, complete_bits, workspace, sums = borrow_arrays(
-        (program, codes, complete_bits, workspace, sums)
-    )
-    remaining, model_count = workspace.remaining[0], program.models.shape[1]
-    for start in range(0, codes.shape[1], TILE_ROW_COUNT):
-        stop = min(start + TILE_ROW_COUNT, codes.shape[1])
-        look_up_features(program.lookups, codes, start, stop, workspace.tile)
-        for index in range(model_count):
+def add_block(program: Program, block: BlockCodes, workspace: Workspace, sums: Sums, counts: Sums) -> None:
+    """`counts` has one entry for each group of `CompleteCases`."""
+    program, block, workspace, sums, counts = borrow_arrays((program, block, workspace, sums, counts))
+    remaining, complete_bitmaps = workspace.remaining[0], workspace.complete_bitmaps
+    for start in range(0, block.row_count, TILE_ROW_COUNT):
+        _fill_tile(program, block, start, min(TILE_ROW_COUNT, block.row_count - start), workspace)
+        intersect_bitmaps(program.cases.instructions, workspace.variable_bitmaps, complete_bitmaps, counts)
+        for index in range(program.models.shape[1]):
             model = program.models[0, index]
-            # The hardware does not prefetch hundreds of rows. Each family requests some for the next tile.
-            for code_row in range(index, len(codes), model_count):
-                for offset in range(TILE_ROW_COUNT, 2 * TILE_ROW_COUNT, 32):
-                    prefetch_memory(codes, (code_row, start + offset))
             if model.starts_chain:
                 remaining[:] = 0
             for row in range(TILE_ROW_COUNT if model.allowance else 0):
                 remaining[row] += model.allowance
-            bitmap = complete_bits[model.mask_row, start // 64 : (start + TILE_ROW_COUNT) // 64]
-            _add_family(program, index, bitmap, workspace, sums[model.first_sum :])
+            _add_family(program, index, complete_bitmaps[model.mask_row], workspace, sums[model.first_sum :])
+
+
+@compile_inline
+def _fill_tile(program: Program, block: BlockCodes, start: int, row_count: int, workspace: Workspace) -> None:
+    """Write the features and the variables' bitmaps of `row_count` records."""
+    codes, missing_codes = workspace.codes[0, :row_count], program.cases.missing_codes
+    (segments, values, binary_values), last_source = program.lookups, len(block.layouts) - 1
+    for source in range(len(block.layouts)):
+        # The hardware does not prefetch hundreds of columns.
+        prefetch_codes(block, min(source + _PREFETCHED_SOURCE_COUNT, last_source), start, row_count)
+        decode_codes(block, source, start, codes)
+        if source < len(missing_codes):
+            has_states = block.state_addresses[source] != 0
+            bitmaps = workspace.variable_bitmaps
+            mark_known_rows(
+                codes, missing_codes[source], has_states, bitmaps[2 * source], bitmaps[2 * source + 1]
+            )
+        first, stop = program.segment_starts[source], program.segment_starts[source + 1]
+        lookups = Lookups(segments[first:stop], values, binary_values[first:stop])
+        look_up_features(lookups, workspace.codes, 0, row_count, workspace.tile)
 
 
 @compile_subroutine
@@ -167,7 +204,7 @@ def _add_family(
     program: Program, index: int, bitmap: NDArray[np.uint64], workspace: Workspace, sums: Sums
 ) -> None:
     """An incomplete record has the weight 0 and keeps its remaining norm, so it can be left out."""
-    tile, selection, remaining = workspace
+    tile, selection, remaining = workspace.tile, workspace.selection, workspace.remaining
     complete_count = 0
     for word in bitmap:
         complete_count += count_bits(word)
@@ -185,17 +222,20 @@ def _add_family(
         word = bitmap[row // 64] >> np.uint64(row % 64)
         if is_copied:
             word = ~np.uint64(0) >> np.uint64(max(row + 64 - row_count, 0))
+        # The sums of all families do not fit in the cache either.
+        for offset in range(row, min(row + LANE_COUNT, model.sum_count), CACHE_LINE_SIZE // sums.itemsize):
+            prefetch_memory(sums, offset)
         _weigh_records(model, terms, tile, row, unpack_bits(word), remaining[is_copied])
     for row in range(row_count * is_copied):
         remaining[0, selection.rows[row]] = remaining[1, row]
-    for start in range(0, row_count, MAX_ROW_COUNT):
-        _add_sums(terms, tile, start, min(start + MAX_ROW_COUNT, row_count), sums)
+    _add_sums(terms, tile, row_count, sums)
 
 
 @compile_subroutine
-def _add_sums(terms: NDArray[np.void], tile: Tile, start: int, stop: int, sums: Sums) -> None:
+def _add_sums(terms: NDArray[np.void], tile: Tile, row_count: int, sums: Sums) -> None:
     scalars = (INTERCEPT_COLUMN, _HIGH_RESIDUAL_COLUMN, INTERCEPT_COLUMN, INTERCEPT_COLUMN)
-    add_rectangle(tile, (_WEIGHT_COLUMN, _HIGH_RESIDUAL_COLUMN), scalars, start, stop, sums, 0)
+    add_rectangle(tile, (_WEIGHT_COLUMN, _HIGH_RESIDUAL_COLUMN), scalars, 0, row_count, sums, 0)
+    left = (_HIGH_RESIDUAL_COLUMN, _LOW_RESIDUAL_COLUMN, _ROOT_COLUMN)
     offset, last = BLOCK_SIZE, len(terms) - 1
     for first in range(0, len(terms), BLOCK_WIDTH):
         columns = (
@@ -204,21 +244,9 @@ def _add_sums(terms: NDArray[np.void], tile: Tile, start: int, stop: int, sums: 
             terms[min(first + 2, last)].column,
             terms[min(first + 3, last)].column,
         )
-        add_rectangle(tile, (_HIGH_RESIDUAL_COLUMN, _LOW_RESIDUAL_COLUMN), columns, start, stop, sums, offset)
+        add_rectangle_and_scale(tile, left, columns, FIRST_TERM_COLUMN + first, row_count, sums[offset:])
         offset += BLOCK_SIZE
-        for index in range(first, min(first + BLOCK_WIDTH, len(terms))):
-            column = terms[index].column
-            for row in range(start, stop, LANE_COUNT):
-                roots = load_shorts(tile, (_ROOT_COLUMN, row))
-                weighted = _multiply_rounded(load_shorts(tile, (column, row)), roots)
-                store_lanes(tile, (FIRST_TERM_COLUMN + index, row), weighted)
-    add_gram(tile, FIRST_TERM_COLUMN, len(terms), start, stop, sums[offset:])
-
-
-@compile_subroutine
-def _multiply_rounded(first: Lanes, second: Lanes) -> Lanes:
-    """Return the nearest integer to `first * second / ROOT_UNIT`, for `first` within MAX_INTEGER."""
-    return shift_right_signed(add_wrapped(multiply_high_signed(multiply_low(first, 8), second), 1), 1)
+    add_gram(tile, FIRST_TERM_COLUMN, len(terms), 0, row_count, sums[offset:])
 
 
 @compile_subroutine
@@ -228,7 +256,7 @@ def _multiply_factors(terms: NDArray[np.void], tile: Tile, row_count: int) -> No
         for row in range(0, row_count if left >= 0 else 0, LANE_COUNT):
             # ROOT_UNIT is 8 times PRODUCT_DIVISOR.
             scaled = multiply_low(load_shorts(tile, (right, row)), 8)
-            store_lanes(tile, (column, row), _multiply_rounded(load_shorts(tile, (left, row)), scaled))
+            store_lanes(tile, (column, row), multiply_rounded(load_shorts(tile, (left, row)), scaled))
 
 
 @compile_subroutine
@@ -249,20 +277,28 @@ def _exponentiate(values: Lanes) -> Lanes:
 
 
 @compile_subroutine
-def _evaluate_terms(terms: NDArray[np.void], tile: Tile, row: int) -> tuple[Lanes, Lanes, Lanes]:
-    """Return the linear predictor, sum(s_i x_i**2) and sum(a_i x_i**2)."""
-    predictor = score_norm = information_norm = broadcast_float(0.0)
+def _sum_squares(terms: NDArray[np.void], tile: Tile, row: int) -> tuple[Lanes, Lanes]:
+    """Return sum(s_i x_i**2) and sum(a_i x_i**2)."""
+    score_norm = information_norm = broadcast_float(0.0)
     for index in range(len(terms)):
         term = terms[index]
         values = load_lanes(tile, (term.column, row))
         # The hardware does not prefetch so many columns.
         prefetch_memory(tile, (term.column, row + _PREFETCHED_ROW_COUNT))
         squares = values * values
-        if term.coefficient:
-            predictor = multiply_add(values, term.coefficient, predictor)
         score_norm = multiply_add(squares, term.score_precision, score_norm)
         information_norm = multiply_add(squares, term.information_precision, information_norm)
-    return predictor, score_norm, information_norm
+    return score_norm, information_norm
+
+
+@compile_subroutine
+def _compute_predictor(model: Any, terms: NDArray[np.void], tile: Tile, row: int) -> Lanes:
+    """In one loop with `_sum_squares`, the three sums would not fit in the registers of AVX2."""
+    predictor = broadcast_float(0.0)
+    for index in range(model.nonzero_count):
+        term = terms[np.uint64(terms[index].nonzero_index)]
+        predictor = multiply_add(load_lanes(tile, (term.column, row)), term.coefficient, predictor)
+    return predictor
 
 
 @compile_subroutine
@@ -286,7 +322,8 @@ def _weigh_records(
     remaining: NDArray[np.float32],
 ) -> None:
     """Write the columns of w, w r and sqrt(w h) for LANE_COUNT records, and charge their norm."""
-    predictor, score_norm, information_norm = _evaluate_terms(terms, tile, row)
+    score_norm, information_norm = _sum_squares(terms, tile, row)
+    predictor = _compute_predictor(model, terms, tile, row)
     response_weight = broadcast_float(1.0)
     if model.link == _IDENTITY:
         fitted, variance = predictor, broadcast_float(1.0)

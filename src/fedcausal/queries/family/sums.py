@@ -3,30 +3,20 @@
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cache
-from itertools import groupby
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.table import BLOCK_ROW_COUNT
-from fedcausal.numerics.compilation import compile_short_kernel
 from fedcausal.numerics.products import BLOCK_WIDTH, count_gram_sums, list_gram_indices
-from fedcausal.numerics.tiles import COPY_WIDTH, build_lookups
-from fedcausal.queries.encoder import BlockEncoder
+from fedcausal.numerics.tiles import COPY_WIDTH, Lookups, build_lookups
 from fedcausal.queries.family import kernel
 from fedcausal.queries.family.allocation import Allocation
+from fedcausal.queries.family.codes import CodeReader, Source
 from fedcausal.queries.family.complete_cases import CompleteCases
-from fedcausal.queries.family.features import (
-    CELL_COUNT,
-    MISSING_CELL,
-    OUTSIDE_CODE,
-    UNKNOWN_CODE,
-    FeatureTable,
-    FeatureTables,
-)
+from fedcausal.queries.family.features import CODE_COUNT, FeatureTable, FeatureTables
 from fedcausal.queries.family.models import Model, get_largest_value
 from fedcausal.queries.passes import sum_over_blocks
-from fedcausal.queries.subgroups import OUTSIDE, UNKNOWN, SubgroupTable
+from fedcausal.queries.subgroups import SubgroupTable
 
 Integers = NDArray[np.int64]
 
@@ -56,51 +46,22 @@ def compute_exact_sums(
     feature_tables = _list_feature_tables(models)
     periodic_sources = sorted({(item.variable, item.period) for item in feature_tables if item.period})
     sources = [*((name, 0.0) for name in cases.variable_names), *periodic_sources]
-    code_rows = {source: row for row, source in enumerate(sources)}
-    program, column_count = _build_program(models, allocation, feature_tables, code_rows)
+    program, column_count = _build_program(models, allocation, cases, feature_tables, sources)
     high_indices, low_indices, sum_count = _locate_sums(models)
-    variables = [tables.marginals[name].variable for name, _ in sources]
-    encoder = BlockEncoder(table.source, variables, [tables.get_grid(name) for name, _ in sources])
-
-    def encode_block(block_index: int) -> NDArray[np.uint16]:
-        codes = encoder.encode_block(block_index)
-        for name, period in periodic_sources:
-            codes[code_rows[name, period]] = _encode_phases(table.read_block(block_index, [name])[0], period)
-        for name, states in table.read_states(block_index, cases.variable_names).items():
-            _mark_states(codes[code_rows[name, 0.0]], states)
-        for name, is_kept in tables.kept_levels.items():
-            own_codes = codes[code_rows[name, 0.0]]
-            own_codes[~np.isin(own_codes, np.flatnonzero(is_kept))] = UNKNOWN_CODE
-        return codes
+    reader = CodeReader(table, tables, sources)
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
-        products, workspace = np.zeros(sum_count, np.int64), kernel.allocate_workspace(column_count)
-        counts = np.zeros(cases.group_count, np.int64)
-        for block_index in block_indices:
-            codes = encode_block(block_index)
-            kernel.add_block(program, codes, cases.find_complete_rows(codes, counts), workspace, products)
-        return np.concatenate([products, counts])
+        workspace = kernel.allocate_workspace(program, column_count)
+        totals = np.zeros(sum_count + cases.group_count, np.int64)
+        for block, _buffers in map(reader.read_block, block_indices):
+            kernel.add_block(program, block, workspace, totals[:sum_count], totals[sum_count:])
+        return totals
 
-    thread_bytes = (
-        encoder.working_bytes + len(models) * BLOCK_ROW_COUNT // 8 + 16 * sum_count + 4096 * column_count
-    )
+    thread_bytes = reader.working_bytes + 16 * sum_count + 4096 * column_count
     totals = sum_over_blocks(table, sum_blocks, thread_count, thread_bytes)
     values, is_score = totals[high_indices], low_indices >= 0
     values[is_score] = values[is_score] * kernel.LOW_RESIDUAL_DIVISOR + totals[low_indices[is_score]]
-    return ExactSums(values, totals[len(totals) - cases.group_count :])
-
-
-@compile_short_kernel
-def _mark_states(codes: NDArray[np.uint16], states: NDArray[np.uint8]) -> None:
-    for row in range(len(codes)):
-        code = np.uint16(UNKNOWN_CODE) if states[row] == UNKNOWN else codes[row]
-        codes[row] = np.uint16(OUTSIDE_CODE) if states[row] == OUTSIDE else code
-
-
-def _encode_phases(values: NDArray[np.float32], period: float) -> NDArray[np.uint16]:
-    cycles = values.astype(np.float64) / period
-    cells = np.minimum((cycles - np.floor(cycles)) * CELL_COUNT, CELL_COUNT - 1)
-    return np.nan_to_num(cells, nan=MISSING_CELL).astype(np.uint16)
+    return ExactSums(values, totals[sum_count:])
 
 
 def _list_feature_tables(models: Sequence[Model]) -> list[FeatureTable]:
@@ -112,13 +73,14 @@ def _list_feature_tables(models: Sequence[Model]) -> list[FeatureTable]:
 def _build_program(
     models: Sequence[Model],
     allocation: Allocation,
+    cases: CompleteCases,
     feature_tables: Sequence[FeatureTable],
-    code_rows: Mapping[tuple[str, float], int],
+    sources: Sequence[Source],
 ) -> tuple[kernel.Program, int]:
     """Also return the number of columns of a tile."""
     # A term has two factors at most, and a family two outcome features.
     first_table_column = kernel.FIRST_TERM_COLUMN + 3 * max(len(model.terms) for model in models) + 2
-    columns = {item: first_table_column + index for index, item in enumerate(feature_tables)}
+    lookups, segment_starts, columns = _build_lookups(feature_tables, sources, first_table_column)
     targets = [_assign_copy_columns(model) for model in models]
     terms = np.array(
         [
@@ -141,7 +103,10 @@ def _build_program(
         for record, own_terms, own_columns in zip(pair, terms, (columns, own), strict=True):
             _charge_time_terms(model, own_terms[term_count : term_count + len(model.terms)])
             _describe_model(record, model, own_columns)
-        pair["first_term"], pair["first_sum"] = term_count, sum_count
+        nonzero_indices = np.flatnonzero(terms["coefficient"][0, term_count : term_count + len(model.terms)])
+        terms["nonzero_index"][:, term_count : term_count + len(nonzero_indices)] = nonzero_indices
+        pair["first_term"], pair["nonzero_count"] = term_count, len(nonzero_indices)
+        pair["first_sum"], pair["sum_count"] = sum_count, _lay_out_sums(len(model.terms))[2]
         pair["first_copy"], pair["copy_count"] = len(copies), len(pairs)
         copies += pairs
         term_count, sum_count = term_count + len(model.terms), sum_count + _lay_out_sums(len(model.terms))[2]
@@ -152,17 +117,37 @@ def _build_program(
     _, chain_starts = np.unique(allocation.chains, return_index=True)
     records["starts_chain"][:, chain_starts] = True
     records["allowance"] = allocation.allowances if allocation.is_clipped else _UNLIMITED_BOUND
-    groups = {
-        code_rows[source]: np.array([item.integers for item in items])
-        for source, items in groupby(feature_tables, lambda item: (item.variable, item.period))
-    }
     program = kernel.Program(
         records.take(np.argsort(allocation.chains, kind="stable"), axis=1),
         terms,
         np.array(copies, np.int64),
-        build_lookups(list(groups.values()), list(groups), first_table_column),
+        lookups,
+        segment_starts,
+        cases.program,
     )
-    return program, first_table_column + len(feature_tables)
+    return program, max(columns.values()) + 1
+
+
+def _build_lookups(
+    feature_tables: Sequence[FeatureTable], sources: Sequence[Source], first_column: int
+) -> tuple[Lookups, Integers, dict[FeatureTable, int]]:
+    """Also return each source's first segment, and each table's column. Equal tables share a column."""
+    by_source: dict[Source, dict[bytes, list[FeatureTable]]] = {source: {} for source in sources}
+    for item in feature_tables:
+        by_source[item.variable, item.period].setdefault(item.integers.tobytes(), []).append(item)
+    groups, group_sources = list[NDArray[np.int16]](), list[int]()
+    for index, own in enumerate(by_source.values()):
+        integers = np.array([items[0].integers for items in own.values()], np.int16).reshape(-1, CODE_COUNT)
+        # A binary feature needs no lookup if it is alone in its group.
+        parts = [integers] if integers[:, 2:].any() else list(integers[:, None])
+        groups += parts
+        group_sources += [index] * len(parts)
+    lookups = build_lookups(groups, group_sources, first_column)
+    segment_starts = np.searchsorted(lookups.segments[:, 0], np.arange(len(sources) + 1))
+    lookups.segments[:, 0] = 0
+    equal_tables = (items for own in by_source.values() for items in own.values())
+    columns = {item: column for column, items in enumerate(equal_tables, first_column) for item in items}
+    return lookups, segment_starts, columns
 
 
 def _assign_copy_columns(model: Model) -> dict[FeatureTable, int]:
@@ -194,8 +179,8 @@ def _charge_time_terms(model: Model, terms: NDArray[np.void]) -> None:
 
 def _describe_terms(
     model: Model, columns: Mapping[FeatureTable, int]
-) -> Iterator[tuple[int, int, int, float, float, float]]:
-    """Yield the fields of `kernel.TERM_DTYPE`, with precisions of 0."""
+) -> Iterator[tuple[int, int, int, int, float, float, float]]:
+    """Yield the fields of `kernel.TERM_DTYPE`, with 0 as `nonzero_index` and as the precisions."""
     for position, term in enumerate(model.terms):
         left = right = -1
         if len(term.factors) == 2:
@@ -208,7 +193,7 @@ def _describe_terms(
             column = columns[term.factors[0]]
         else:
             column = kernel.INTERCEPT_COLUMN
-        yield column, left, right, term.coefficient * term.unit, 0.0, 0.0
+        yield column, left, right, 0, term.coefficient * term.unit, 0.0, 0.0
 
 
 def _describe_model(record: np.void, model: Model, columns: Mapping[FeatureTable, int]) -> None:
