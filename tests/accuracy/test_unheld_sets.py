@@ -50,11 +50,6 @@ def test_mediator_whose_set_no_site_holds_gives_no_false_edge():
     assert find_errors(case, search_case(case, (100_000,) * 3).graph).keys() <= {"unresolved"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the pooled matrix understates the path through the omitted parents",
-)
 def test_parents_that_no_site_holds_together_give_no_false_edge():
     assert "false" not in find_overlap_errors(8)
 

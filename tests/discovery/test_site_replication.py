@@ -226,3 +226,18 @@ def test_temporary_offset_at_one_site_gives_no_edge(offset):
     case = Case(generate_columns, "", dates=("day",))
 
     assert "false" not in find_errors(case, search_case(case, (80_000,) * 8).graph)
+
+
+@pytest.mark.parametrize(("effect_site_count", "expected"), [(1, "unresolved"), (8, "adjacent")])
+def test_weak_effect_needs_several_sites_where_slopes_differ(effect_site_count, expected):
+    """Only the sites with the effect have the power to see it. The other edges have differing slopes."""
+
+    def generate_columns(rng, row_count, site_index):
+        cause, x = rng.normal(size=(2, row_count))
+        columns = {name: add_noise(rng, (0.2, 0.6)[site_index % 2] * cause) for name in EFFECTS}
+        y = add_noise(rng, 0.03 * x * (site_index < effect_site_count))
+        return columns | {"cause": cause, "x": x, "y": y}
+
+    row_counts = (150_000,) * effect_site_count + (6000,) * (8 - effect_site_count)
+
+    assert find_edge(search_case(Case(generate_columns, FORK), row_counts).graph, "x", "y").status == expected
