@@ -139,3 +139,18 @@ def test_effect_that_is_steep_within_a_mode_of_infants_gives_no_false_edge():
 
     case = Case(generate_columns, " ".join(f"age>{name}" for name in EFFECTS))
     assert "false" not in find_errors(case, search_case(case, (200_000,) * 6).graph)
+
+
+def test_weak_shape_of_a_common_cause_leaves_the_moment_test_its_verdict():
+    """The linear path through `age` is as large as the edge, and its shape correlates only 0.02."""
+
+    def generate_columns(rng, row_count, site_index):
+        age = rng.uniform(-1.7, 1.7, row_count)
+        x = add_noise(rng, 0.6 * age + 0.035 * np.sin(12 * age))
+        return {"age": age, "x": x, "y": add_noise(rng, 0.6 * age + 0.2 * x)}
+
+    inspector = search_case(Case(generate_columns, "age>x age>y x>y"), (300_000,) * 3).inspector
+
+    [test] = inspector.decide_tests([Key("x", "y", ("age",))], Thresholds())
+
+    assert inspector.load_engine().summary.has_shapes(0) and test.summary.verdict == "dependent"

@@ -26,6 +26,8 @@ class AnsweredRound(NamedTuple):
     round_index: int
     # By stratum: its cohort has answered the round.
     is_answered: NDArray[np.bool_]
+    # Sites that have left had a large share of the records from which the round was derived.
+    has_lost_sources: bool
 
 
 class PlanOrders(NamedTuple):
@@ -69,12 +71,16 @@ def iterate_answered_rounds(roster: Roster) -> Iterator[tuple[PlanRound, int, in
                 yield item, plan_index, round_index, is_answered
 
 
+def has_lost_sources(roster: Roster, plan_round: PlanRound) -> bool:
+    return not _has_share(plan_round.sources, roster.sites, _MIN_REMAINING_SHARE)
+
+
 def describe_orders(
     roster: Roster, plan_round: PlanRound, pinned: PinnedOrders, is_answered: NDArray[np.bool_]
 ) -> PlanOrders:
     """`plan_round` is the first of its plan, and has the orders `pinned`."""
     counts = np.array([stratum.cohort.noisy_record_count for stratum in select_strata(roster)], np.int64)
-    is_representative = _has_share(plan_round.sources, roster.sites, _MIN_REMAINING_SHARE) and _has_share(
+    is_representative = not has_lost_sources(roster, plan_round) and _has_share(
         roster.sites, plan_round.sources, _MIN_SOURCE_SHARE
     )
     return PlanOrders(pinned, int(counts[is_answered].sum()), is_representative)

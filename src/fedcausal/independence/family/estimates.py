@@ -65,6 +65,11 @@ class Estimates(NamedTuple):
             record_counts=self.record_counts * is_kept,
         )
 
+    def remove_columns(self, is_removed: NDArray[np.bool_]) -> None:
+        """Apply `select_sites` in place, to the rows in which `is_removed` has a column with an estimate."""
+        if len(rows := np.flatnonzero((is_removed & (self.site_precisions > 0)).any(axis=1))):
+            self.store_rows(rows, self.select_rows(rows).select_sites(~is_removed[rows]))
+
     def omit_sites(self, columns: Indices) -> "Estimates":
         """`columns` has one for each row."""
         return self.select_sites(np.arange(self.site_effects.shape[1]) != columns[:, None])

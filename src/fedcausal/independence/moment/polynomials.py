@@ -10,11 +10,21 @@ from numpy.typing import NDArray
 from fedcausal.independence.moment.covariances import Covariances, Floats, Indices
 from fedcausal.independence.moment.moments import MAX_TARGET_DEGREE
 from fedcausal.independence.moment.shapes import find_truncated_bases
-from fedcausal.independence.parameters import CREDIBLE_Z, MIN_IRREGULAR_RATIO, MIN_PROPOSED_EFFECT, NOTABLE_Z
+from fedcausal.independence.parameters import (
+    CREDIBLE_Z,
+    MIN_IRREGULAR_RATIO,
+    MIN_PROPOSED_EFFECT,
+    NOTABLE_Z,
+    VARIANCE_TOLERANCE,
+)
 from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import MAX_BASIS_SIZE
+
+# The slots that show a step, in two groups. A smooth effect has little in the second, which noisy sites lack.
+_STEP_SLOTS = (range(2, 4), range(4, MAX_BASIS_SIZE))
+_FIRST_STEP_SLOT, _FIRST_HIGH_SLOT = (slots.start for slots in _STEP_SLOTS)
 
 
 class PolynomialCells(NamedTuple):
@@ -74,11 +84,15 @@ def _weigh_cells(
 
 
 @compile_kernel
-def _add_cells(cells: PolynomialCells, sums: Floats, precisions: Floats) -> None:
+def _add_cells(cells: PolynomialCells, sums: Floats, precisions: Floats, step_terms: Floats) -> None:
     for i, variable in enumerate(cells.row_variables):
         for j, other in enumerate(cells.column_variables):
             sums[variable, cells.row_slots[i], other] += cells.values[0, i, j]
             precisions[variable, cells.row_slots[i], other] += cells.values[1, i, j]
+            if _FIRST_STEP_SLOT <= cells.row_slots[i] < MAX_BASIS_SIZE and cells.values[1, i, j] > 0:
+                value, group = np.float64(cells.values[0, i, j]), int(cells.row_slots[i] >= _FIRST_HIGH_SLOT)
+                step_terms[group, 0, variable, other] += value * value / cells.values[1, i, j]
+                step_terms[group, 1, variable, other] += 1
 
 
 class PolynomialPool:
@@ -87,8 +101,33 @@ class PolynomialPool:
         self._derived = [dictionary.get_index(item.name) for item in dictionary.derivations]
         # Shape (variable, slot, other variable).
         self._sums, self._precisions = np.zeros((2, size, MAX_BASIS_SIZE + 1, size))
+        # For each group of _STEP_SLOTS: the sum of the strata's squared z-scores, and their number.
+        self._step_terms = np.zeros((len(_STEP_SLOTS), 2, size, size))
         for cells in chain.from_iterable(strata):
-            _add_cells(cells, self._sums, self._precisions)
+            _add_cells(cells, self._sums, self._precisions, self._step_terms)
+
+    def measure_site_curves(self) -> dict[int, Floats]:
+        """Return, for each variable whose effects have a step that differs between the strata, its size in
+        each other variable: the deviation between the strata of the correlation with one high polynomial.
+        """
+        low, high = (self._measure_deviations(group) for group in range(len(_STEP_SLOTS)))
+        low_counts, high_counts = self._step_terms[:, 1]
+        deviations = np.where(2 * high_counts > low_counts, high, np.maximum(low, high))
+        # A confounder needs two effects.
+        variables = np.flatnonzero(np.count_nonzero(deviations, axis=1) > 1).tolist()
+        return dict(zip(variables, deviations[variables], strict=True))
+
+    def _measure_deviations(self, group: int) -> Floats:
+        """Return [a, b] from Cochran's Q over a group of _STEP_SLOTS, or 0 where Q is not credible."""
+        chi_squares, counts = self._step_terms[group].copy()
+        totals = np.full(counts.shape, 1e-30)
+        for slot in _STEP_SLOTS[group]:
+            chi_squares -= self._sums[:, slot] ** 2 / np.maximum(self._precisions[:, slot], 1e-30)
+            counts -= self._precisions[:, slot] > 0
+            totals += self._precisions[:, slot]
+        excesses = chi_squares - (1 + VARIANCE_TOLERANCE) * counts
+        is_credible = (counts > 0) & (excesses > CREDIBLE_Z * (np.sqrt(2 * counts) + 2))
+        return np.asarray(np.sqrt(np.where(is_credible, excesses, 0) / totals))
 
     def find_periodic_effects(self) -> NDArray[np.bool_]:
         """Return [a, b]: the effect of a on b is spread over all degrees, as that of many periods is."""

@@ -1,0 +1,75 @@
+"""Sites whose variables cover different levels, periods or sides of a threshold."""
+
+import pytest
+
+from testbed.accuracy_cases import add_noise
+from testbed.accuracy_harness import Case, find_errors, search_case
+from tests.support.open_bugs import check_promise, mark_open_bug
+
+
+def create_step_case(mean_gap, threshold_gap, step=1.5):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(mean_gap * (site_index - 3.5), 1, row_count)
+        steps = step * (z > threshold_gap * (site_index - 3.5))
+        return {name: add_noise(rng, steps) for name in "xy"} | {"z": 10 + z}
+
+    return Case(generate_columns, "z>x z>y")
+
+
+@pytest.mark.parametrize("row_count", [25_000, 80_000])
+@pytest.mark.parametrize(("mean_gap", "threshold_gap"), [(0, 0), (1 / 3, 0), (0, 1 / 3)])
+def test_effects_of_a_threshold_get_no_edge(mean_gap, threshold_gap, row_count):
+    """Sites of 25,000 records release no polynomial above the fourth degree."""
+    case = create_step_case(mean_gap, threshold_gap)
+
+    assert find_errors(case, search_case(case, (row_count,) * 8).graph) == {"unresolved": ["x-y (no edge)"]}
+
+
+@mark_open_bug("the order puts the cause last, and the moment test given it understates its bias")
+def test_effects_of_a_large_step_at_small_sites_get_no_edge():
+    case = create_step_case(0, 0, step=3)
+
+    errors = find_errors(case, search_case(case, (10_000,) * 8).graph)
+
+    check_promise("false" not in errors, str(errors))
+
+
+def create_level_case(variable_type, level, holder_sites, effect_sites):
+    def generate_columns(rng, row_count, site_index):
+        levels = [item for item in range(4) if item != level or site_index in holder_sites]
+        wards = rng.choice(levels, row_count)
+        return {"ward": wards, "y": add_noise(rng, 0.6 * (wards == level) * (site_index in effect_sites))}
+
+    return Case(generate_columns, "ward>y", {"ward": (variable_type, 4)})
+
+
+@pytest.mark.parametrize("variable_type", ["categorical", "ordinal"])
+@pytest.mark.parametrize(("level", "holder_count"), [(3, 8), (3, 4), (1, 2)])
+def test_effect_of_a_level_that_sites_lack_is_adjacent(variable_type, level, holder_count):
+    case = create_level_case(variable_type, level, range(holder_count), range(8))
+
+    assert find_errors(case, search_case(case, (30_000,) * 8).graph) == {}
+
+
+@pytest.mark.parametrize("variable_type", ["categorical", "ordinal"])
+def test_sites_with_the_level_still_refute_its_effect(variable_type):
+    case = create_level_case(variable_type, 3, range(6), range(2))
+
+    [edge] = search_case(case, (30_000,) * 8).graph.edges
+
+    assert edge.status == "unresolved"
+
+
+@pytest.mark.parametrize(
+    ("long_site_count", "effect_site_count", "expected"),
+    [(8, 8, "adjacent"), (4, 8, "adjacent"), (2, 8, "adjacent"), (6, 2, "unresolved")],
+)
+def test_only_the_sites_with_a_period_judge_its_effect(long_site_count, effect_site_count, expected):
+    def generate_columns(rng, row_count, site_index):
+        days = rng.uniform(0, 3000 if site_index < long_site_count else 1000, row_count)
+        is_affected = (abs(days - 1500) < 400) & (site_index < effect_site_count)
+        return {"day": days, "y": add_noise(rng, 1.0 * is_affected)}
+
+    [edge] = search_case(Case(generate_columns, "day>y", dates=("day",)), (40_000,) * 8).graph.edges
+
+    assert edge.status == expected
