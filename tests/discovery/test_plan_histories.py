@@ -190,19 +190,21 @@ def test_lost_answers_make_no_claim_stronger(answered_count):
     assert any("'site04' have no usable answer" in note for note in graph.notes)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a family whose products were chosen from a departed site's wrong export counts as a pair's test",
+@pytest.mark.parametrize(
+    ("row_count", "swapped_name"), [(600_000, "urate"), (200_000, "urate"), (600_000, "age")]
 )
-def test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge():
-    dictionary, tables = build_study(CASE, (600_000, *[30_000] * 5), 1)
+def test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge(row_count, swapped_name):
+    """A swap of `age` with itself is the control, which must lose no edge."""
+    dictionary, tables = build_study(CASE, (row_count, *[30_000] * 5), 1)
     name, table = next(iter(tables.items()))
     tables[name] = MemoryTable(
-        {**table.columns, "age": table.columns["urate"], "urate": table.columns["age"]}
+        {**table.columns, "age": table.columns[swapped_name], swapped_name: table.columns["age"]}
     )
     history = PlanHistory(dictionary, tables)
     history.collect_roster()
     history.withdrawn_names.add(name)
 
-    assert find_errors(CASE, history.search_graph()).keys() <= {"unresolved"}
+    errors = find_errors(CASE, history.search_graph())
+
+    assert errors.keys() <= {"unresolved"}
+    assert swapped_name != "age" or all(item.endswith("(no edge)") for item in errors.get("unresolved", ()))

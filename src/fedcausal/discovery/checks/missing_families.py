@@ -1,7 +1,8 @@
 """A plan outlasts its sources, its order and its variables. So a pair can lack its family test."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import combinations
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
@@ -18,6 +19,8 @@ _MIN_CAUSE_CORRELATION = 0.03
 _FULL_BUDGET_SHARE = 0.8
 # A product with a smaller effect confounds no pair.
 _MIN_PRODUCT_EFFECT = 0.02
+# A family whose sources have left must have the products of this many of a pair's strongest common causes.
+_MAX_FACTOR_COUNT = 3
 
 
 def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -30,7 +33,7 @@ def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     confirmed_pairs = {pair for pair, test in partial_tests.items() if test.verdict == Verdict.DEPENDENT}
     has_spare_budget = _has_spare_budget(evidence)
     pairs = evidence.lost_pairs | (_list_unplanned_pairs(evidence) if has_spare_budget else set())
-    for pair in sorted(pairs):
+    for pair in sorted(pairs | _list_misplanned_pairs(evidence)):
         test = evidence.tests[pair]
         if test.verdict == Verdict.DEPENDENT:
             is_open = pair not in confirmed_pairs and _may_share_product(evidence, test)
@@ -92,14 +95,48 @@ def _list_unplanned_pairs(evidence: Evidence) -> set[Pair]:
     } - evidence.covered_pairs
 
 
+def _list_misplanned_pairs(evidence: Evidence) -> set[Pair]:
+    """Return the edges with a family whose sources have left, unless one with the right products decides.
+
+    The records of a departed site may have been wrong, and then so is their choice of the products.
+    """
+    rounds = evidence.tester.coverage.rounds
+    indices = {index for index, item in rounds.items() if item.has_lost_sources}
+    tests = (evidence.tests[key.pair] for key in evidence.parent_keys if key.regression in indices)
+    return {
+        test.key.pair
+        for test in tests
+        if test.verdict == Verdict.DEPENDENT
+        and (
+            test.key.regression is None
+            or not _has_main_products(evidence, test.key.regression, _list_common_causes(evidence, test))
+        )
+    }
+
+
+def _list_common_causes(evidence: Evidence, test: Test) -> list[int]:
+    """Return the conditioners that may cause the earlier end too, from the strongest path."""
+    x, y, given, _ = test.key
+
+    def measure_link(cause: int, end: int) -> float:
+        return measure_correlation_norm(evidence.summary, cause, end, given - {cause}, None)
+
+    causes = [item for item in sorted(given) if measure_link(item, x) > _MIN_CAUSE_CORRELATION]
+    return sorted(causes, key=lambda item: -measure_link(item, x) * measure_link(item, y))
+
+
+def _has_main_products(evidence: Evidence, index: int, causes: Sequence[int]) -> bool:
+    """Return whether the regression has the products of `causes` that the roster's own sites would choose."""
+    if not evidence.tester.coverage.rounds[index].has_lost_sources:
+        return True
+    products = {frozenset(item.variable for item in term) for term in evidence.tester.get_term_effects(index)}
+    return products.issuperset(map(frozenset, combinations(causes[:_MAX_FACTOR_COUNT], 2)))
+
+
 def _may_share_product(evidence: Evidence, test: Test) -> bool:
     """Return whether both ends have two common causes, whose product no family of an end has excluded."""
     (x, y, given, _), tester = test.key, evidence.tester
-    causes = frozenset(
-        item
-        for item in given
-        if measure_correlation_norm(evidence.summary, item, x, given - {item}, None) > _MIN_CAUSE_CORRELATION
-    )
+    causes = _list_common_causes(evidence, test)
 
     def has_products(index: int) -> bool:
         return any(
@@ -111,9 +148,10 @@ def _may_share_product(evidence: Evidence, test: Test) -> bool:
         index
         for index, item in (tester.regressions.items() if len(causes) > 1 else ())
         if item.child in (x, y)
-        and causes <= item.members
+        and item.members.issuperset(causes)
         and tester.coverage.is_covered(index, x, y)
         and tester.get_term_effects(index)
+        and _has_main_products(evidence, index, causes)
     ]
     measured = {tester.regressions[index].child for index in indices}
     affected = {tester.regressions[index].child for index in indices if has_products(index)}
