@@ -63,6 +63,7 @@ class ReleasedCohort:
         for name in (
             "get_range",
             "get_variance",
+            "has_suppressed_level",
             "has_merged_levels",
             "has_unresolved_tail",
             "bound_suppressed_distance",
@@ -108,7 +109,10 @@ class ReleasedCohort:
         return float(marginal.get_quantiles(_POINT_PROBABILITIES).var())
 
     def has_variables(self, names: Collection[str]) -> bool:
-        return self.tables.marginals.keys() >= set(names)
+        return all(map(self.tables.marginals.__contains__, names))
+
+    def has_suppressed_level(self, name: str) -> bool:
+        return not self.get_marginal(name).level_counts.all()
 
     def has_merged_levels(self, name: str) -> bool:
         """Return whether the levels that the count gate suppresses hold a notable share of the records.

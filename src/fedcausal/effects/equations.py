@@ -140,24 +140,19 @@ def estimate_residual_deviation(items: Sequence[CohortSums], solution: Solution)
 
 def solve_equations(equations: list[ScoreEquations]) -> Solution:
     steps = compute_steps(equations)
+    is_free, is_estimated = steps.is_free.T, steps.is_free.any(axis=0)
     variances, predicted = (
-        np.einsum("cii->ic", item) for item in (steps.covariances, steps.predicted_covariances)
+        np.where(is_free, np.einsum("cii->ic", item), np.inf)[is_estimated]
+        for item in (steps.covariances, steps.predicted_covariances)
     )
-    columns = zip(steps.steps.T, variances, predicted, steps.is_free.T, strict=True)
-    pooled = PooledStep(*np.transpose([_pool_coefficient(*column) for column in columns]))
-    return Solution(equations, steps, pooled)
-
-
-def _pool_coefficient(
-    values: Array, variances: Array, predicted_variances: Array, is_free: np.ndarray
-) -> tuple[float, float, float]:
-    if not is_free.any():
-        return 0.0, math.inf, 0.0
-    values, variances = values[is_free], variances[is_free]
-    between_variance = estimate_between_variance(values, variances)
-    weights = 1 / (predicted_variances[is_free] + between_variance)
-    weights /= weights.sum()
-    return float(weights @ values), float(weights**2 @ (variances + between_variance)), between_variance
+    is_free, values = is_free[is_estimated], steps.steps.T[is_estimated]
+    between_variances = estimate_between_variance(values, variances)
+    weights = 1 / (predicted + between_variances[:, None])
+    weights /= weights.sum(axis=1, keepdims=True)
+    totals = np.where(is_free, variances + between_variances[:, None], 0.0)
+    pooled = np.tile([[0.0], [math.inf], [0.0]], len(is_estimated))
+    pooled[:, is_estimated] = np.vecdot(weights, values), np.vecdot(weights**2, totals), between_variances
+    return Solution(equations, steps, PooledStep(*pooled))
 
 
 def shrink_step(solution: Solution, deviations: Array) -> Array:

@@ -1,8 +1,8 @@
 """Free effects: from a stored fit, else from a family of the search, else from the moments."""
 
 import math
-from collections.abc import Collection, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import cast
 
 from fedcausal.effects import wording
@@ -46,31 +46,32 @@ class EffectEstimator:
         self.families = FamilyEstimator(self.consortium, cast(PlanSource, source))
         self.moments = MomentEstimator(self.consortium)
 
-    def load_inputs(self, process_count: int) -> None:
-        """Read every answer, and build each variable's scale and feature tables on several cores.
-
-        Afterwards no method calls the source, and no forked process builds its own copy of those.
-        """
-        cohorts, features = self.consortium.cohorts, self.families.list_features()
-        for cohort in cohorts:
+    def load_answers(self) -> None:
+        """Afterwards no method calls the source."""
+        for cohort in self.consortium.cohorts:
             _ = cohort.tables, cohort.feature_maps
         self.moments.load_answers()
         self.families.load_answers()
 
+    @contextmanager
+    def load_variables(self, process_count: int) -> Iterator[None]:
+        """Build each variable's scale and feature tables on several cores, while the context runs.
+
+        Call it after `load_answers`. Otherwise each forked process builds those that it needs.
+        """
+
         def build_variables(names: Sequence[str]) -> tuple[dict[str, Scale], list[list[FeatureTable | None]]]:
             self.moments.load_scales(names)
             scales = {name: self.moments.scales[name] for name in names if name in self.moments.scales}
-            own = [item for item in features if item.variable in names]
-            return scales, [list(map(cohort.tables.get_table, own)) for cohort in cohorts]
+            return scales, self.families.build_tables(names)
 
         names = self.consortium.dictionary.names
         batches = [names[start : start + _BATCH_SIZE] for start in range(0, len(names), _BATCH_SIZE)]
         with ForkedMap(build_variables, batches, process_count) as building:
+            yield
             for batch, (scales, tables) in zip(batches, building.collect_results(), strict=True):
                 self.moments.scales |= scales
-                own = [item for item in features if item.variable in batch]
-                for cohort, own_tables in zip(cohorts, tables, strict=True):
-                    cohort.tables.add_tables(zip(own, own_tables, strict=True))
+                self.families.add_tables(batch, tables)
 
     def estimate_effects(
         self,

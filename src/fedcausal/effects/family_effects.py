@@ -6,8 +6,8 @@ removed from the score equations, which is exact for a linear model and one Newt
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from functools import cached_property, lru_cache
+from collections.abc import Iterable, Sequence
+from functools import cached_property, lru_cache, partial
 from itertools import compress
 from typing import NamedTuple
 
@@ -19,11 +19,14 @@ from fedcausal.effects.cohorts import Consortium, ReleasedCohort, describe_cohor
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
 from fedcausal.effects.family_projection import (
     MAX_MISSING_SHARE,
+    FullEquations,
     Projection,
+    fit_functions,
     list_covariate_terms,
     list_main_terms,
     list_projectable_rows,
     measure_removed_effects,
+    prepare_equations,
     project_model,
     reduce_equations,
 )
@@ -45,7 +48,8 @@ from fedcausal.protocol.family_queries import (
     build_family_query,
 )
 from fedcausal.protocol.plans import PlanSource
-from fedcausal.queries.family.answer import FamilySums, PackedFamily, split_family_answer, unpack_family
+from fedcausal.queries.family.answer import FamilyAnswer
+from fedcausal.queries.family.features import FeatureTable
 from fedcausal.queries.family.models import build_models
 
 # The most of a numeric variable's variance that the family's features may miss.
@@ -56,7 +60,7 @@ _MISFIT_BIAS_RATIO, _CONTINUOUS_BIAS_SHARE = 2.5, 0.01
 _OWN_CURVATURE_SHARE = 0.5
 # Allowances for the sites' record weights.
 _INDIRECT_BIAS_SHARE, _CURVED_BIAS_SHARE = 0.15, 0.25
-_CACHED_FAMILY_COUNT = 64
+_CACHED_FAMILY_COUNT, _CACHED_FIT_COUNT = 32, 1024
 
 
 class _Location(NamedTuple):
@@ -71,7 +75,7 @@ class _ReleasedFamily(NamedTuple):
     cohorts: list[ReleasedCohort]
     items: list[CohortSums]
     # The first axis of each array is the cohort.
-    equations: ScoreEquations
+    equations: FullEquations
     # As in `Solution`.
     mean_products: Array
 
@@ -79,18 +83,30 @@ class _ReleasedFamily(NamedTuple):
 class FamilyEstimator:
     def __init__(self, consortium: Consortium, plans: PlanSource) -> None:
         self._consortium, self._plans = consortium, plans
-        self._packed: dict[tuple[ReleasedCohort, str], list[PackedFamily | None]] = {}
+        self._answers: dict[str, dict[ReleasedCohort, FamilyAnswer]] = {}
+        # The variables whose features have their tables in every cohort.
+        self._loaded_names: set[str] = set()
         self._read_family = lru_cache(_CACHED_FAMILY_COUNT)(self._load_family)
+        self._fit_functions = lru_cache(_CACHED_FIT_COUNT)(partial(fit_functions, consortium))
 
     def load_answers(self) -> None:
         for query_id in {item.query_id for locations in self._locations.values() for item in locations}:
-            for cohort in self._consortium.cohorts:
-                if query_id in cohort.cohort.query_ids:
-                    self._read_answer(cohort, query_id)
+            self._read_answers(query_id)
 
-    def list_features(self) -> list[Feature]:
-        families = (family for query in self._queries.values() for family in query.families)
-        return list(dict.fromkeys(feature for family in families for feature in family.features))
+    def list_features(self, names: Iterable[str]) -> list[Feature]:
+        return [feature for name in names for feature in self._features.get(name, ())]
+
+    def build_tables(self, names: Iterable[str]) -> list[list[FeatureTable | None]]:
+        """Return each cohort's tables of `list_features(names)`."""
+        features = self.list_features(names)
+        return [cohort.tables.load_tables(features) for cohort in self._consortium.cohorts]
+
+    def add_tables(self, names: Sequence[str], tables: Sequence[Sequence[FeatureTable | None]]) -> None:
+        """Keep the result of `build_tables` from another process."""
+        features = self.list_features(names)
+        for cohort, own_tables in zip(self._consortium.cohorts, tables, strict=True):
+            cohort.tables.add_tables(zip(features, own_tables, strict=True))
+        self._loaded_names.update(names)
 
     def list_regressor_sets(self, outcome: str) -> list[frozenset[str]]:
         """Return the variables with a coefficient in each family of `outcome`. Later rounds are first."""
@@ -172,21 +188,31 @@ class FamilyEstimator:
                 locations[family.response.variable].append(_Location(query_id, index, family))
         return dict(locations)
 
-    def _read_answer(self, cohort: ReleasedCohort, query_id: str) -> list[PackedFamily | None]:
-        if (cohort, query_id) not in self._packed:
-            [answer] = self._consortium.read_answers([cohort], self._queries[query_id])
-            self._packed[cohort, query_id] = split_family_answer(self._queries[query_id], answer)
-        return self._packed[cohort, query_id]
+    @cached_property
+    def _features(self) -> dict[str, list[Feature]]:
+        features = defaultdict(list)
+        for feature in dict.fromkeys(item for query in self._queries.values() for item in query.features):
+            features[feature.variable].append(feature)
+        return dict(features)
 
-    def _read_sums(self, cohort: ReleasedCohort, location: _Location) -> FamilySums | None:
-        packed = self._read_answer(cohort, location.query_id)[location.index_in_query]
-        return unpack_family(*packed) if packed else None
+    def _read_answers(self, query_id: str) -> dict[ReleasedCohort, FamilyAnswer]:
+        if query_id not in self._answers:
+            query = self._queries[query_id]
+            cohorts = [item for item in self._consortium.cohorts if query_id in item.cohort.query_ids]
+            answers = self._consortium.read_answers(cohorts, query)
+            self._answers[query_id] = {
+                cohort: FamilyAnswer(query, arrays) for cohort, arrays in zip(cohorts, answers, strict=True)
+            }
+        return self._answers[query_id]
 
     def _load_family(self, location: _Location) -> _ReleasedFamily | None:
         family, items = location.family, {}
         query, start = build_family_query([family]), np.zeros(family.size) + (family.coefficients or 0.0)
-        for cohort in self._consortium.cohorts:
-            if location.query_id in cohort.cohort.query_ids and (sums := self._read_sums(cohort, location)):
+        if names := {feature.variable for feature in family.features} - self._loaded_names:
+            self.build_tables(names)
+            self._loaded_names |= names
+        for cohort, answer in self._read_answers(location.query_id).items():
+            if sums := answer.read_family(location.index_in_query):
                 for model in build_models(query, cohort.tables):
                     items[cohort] = CohortSums(
                         describe_cohort(cohort, cohort.tables, model, predict_scales(cohort, model), ()),
@@ -196,7 +222,9 @@ class FamilyEstimator:
         if not items:
             return None
         systems = stack_equations([equations.build_equations(item, 1.0) for item in items.values()])
-        return _ReleasedFamily(list(items), list(items.values()), systems, compute_mean_products(systems))
+        return _ReleasedFamily(
+            list(items), list(items.values()), prepare_equations(systems), compute_mean_products(systems)
+        )
 
     def _estimate_from_family(
         self, scope: Scope, estimand: Estimand, exposure: Exposure, location: _Location
@@ -204,7 +232,9 @@ class FamilyEstimator:
         family, released = location.family, self._read_family(location)
         if not released or not (rows := list_projectable_rows(scope, family, released.cohorts)):
             return []
-        projection = project_model(scope, exposure, family, [released.cohorts[row] for row in rows])
+        projection = project_model(
+            scope, exposure, family, [released.cohorts[row] for row in rows], self._fit_functions
+        )
         is_used = np.asarray(projection.units.any(axis=1))
         misfit = float(np.median(projection.misfits[is_used])) if is_used.any() else math.inf
         if misfit > _MAX_MISFIT:
@@ -215,7 +245,9 @@ class FamilyEstimator:
             _describe_contrasts(released.items[row], released.cohorts[row], estimand, exposure, units)
             for row, units in zip(rows, projection.units.tolist(), strict=True)
         ]
-        full = ScoreEquations(*(np.asarray(item)[rows] for item in released.equations))  # type: ignore[arg-type]
+        full = released.equations
+        if len(rows) < len(released.cohorts):
+            full = FullEquations._make(item[rows] for item in full)
         reduced, removed_squares = reduce_equations(full, projection.columns, released.mean_products)
         dispersions = equations.estimate_dispersions(estimand, items)
         dispersions = dispersions if is_ratio(estimand.measure) else dispersions + removed_squares

@@ -1,11 +1,12 @@
 """Expresses a question's model in the terms of a stored family, for all cohorts at once."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from fedcausal.effects.cohorts import ReleasedCohort
+from fedcausal.effects.cohorts import Consortium, ReleasedCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import Exposure, Scope
 from fedcausal.effects.newton_step import ScoreEquations
@@ -26,6 +27,31 @@ class Projection(NamedTuple):
     # For each contrast: the effect that a coefficient of 1 stands for. It is 0 if there is no estimate.
     units: Array
     misfits: Array
+
+
+class FunctionFits(NamedTuple):
+    """The first axis of the arrays is the cohort."""
+
+    rows: dict[ReleasedCohort, int]
+    # By cohort, feature and function.
+    loadings: Array
+    # The share of each function's variance that the features miss.
+    misfits: Array
+
+
+class FullEquations(NamedTuple):
+    """What all reductions of a family's stacked `ScoreEquations` share."""
+
+    start: Array
+    scores: Array
+    information: Array
+    is_released: NDArray[np.bool_]
+    # Both are 0 where an entry is not released.
+    score_variances: Array
+    information_variances: Array
+    # 1 where an entry of the information is not released.
+    unknown_entries: Array
+    predicted_information: Array
 
 
 def list_main_terms(family: Family, name: str) -> dict[int, Feature]:
@@ -61,10 +87,23 @@ def list_projectable_rows(scope: Scope, family: Family, cohorts: Sequence[Releas
 
 
 def project_model(
-    scope: Scope, exposure: Exposure, family: Family, cohorts: Sequence[ReleasedCohort]
+    scope: Scope,
+    exposure: Exposure,
+    family: Family,
+    cohorts: Sequence[ReleasedCohort],
+    get_fits: Callable[[tuple[Feature, ...], tuple[Feature, ...]], FunctionFits],
 ) -> Projection:
+    """`get_fits` is `fit_functions` of the scope's consortium."""
+
+    def select_fits(
+        features: Iterable[Feature], targets: Iterable[Feature], name: str
+    ) -> tuple[Array, Array]:
+        fits = get_fits(tuple(features), () if is_numeric(scope.get_variable(name)) else tuple(targets))
+        rows = [fits.rows[cohort] for cohort in cohorts]
+        return fits.loadings[rows], fits.misfits[rows]
+
     main_terms = list_main_terms(family, scope.question.exposure)
-    loadings, misfits = _fit_functions(scope, cohorts, list(main_terms.values()), exposure.features)
+    loadings, misfits = select_fits(main_terms.values(), exposure.features, scope.question.exposure)
     kept_indices, exposure_count = list(list_covariate_terms(scope, family)), len(exposure.features)
     columns = np.zeros((len(cohorts), family.size, 1 + exposure_count + len(kept_indices)))
     columns[:, 0, 0] = 1
@@ -76,21 +115,21 @@ def project_model(
     else:
         units, misfits = 1.0 * (misfits < 1e-3), np.zeros(len(cohorts))
     if family.link == "identity":
-        slopes, outcome_misfits = _fit_functions(scope, cohorts, [family.response], [family.response])
+        slopes, outcome_misfits = select_fits([family.response], [family.response], family.response.variable)
         units, misfits = units * slopes[:, 0], misfits + outcome_misfits[:, 0]
     return Projection(columns, units, misfits)
 
 
-def _fit_functions(
-    scope: Scope, cohorts: Sequence[ReleasedCohort], features: Sequence[Feature], targets: Sequence[Feature]
-) -> tuple[Array, Array]:
+def fit_functions(
+    consortium: Consortium, features: Sequence[Feature], targets: Sequence[Feature]
+) -> FunctionFits:
     """Regress functions of one variable on its `features`, under each cohort's marginal.
 
-    The function is the value itself for a numeric variable, and otherwise each of `targets`. Return the
-    loadings, by cohort, feature and function, and the share of each function's variance that they miss.
+    The function is the value itself for a numeric variable, and otherwise each of `targets`.
     """
-    variable = scope.get_variable(features[0].variable)
-    points = [scope.consortium.get_points(cohort, variable.name) for cohort in cohorts]
+    variable = consortium.dictionary.get_variable(features[0].variable)
+    cohorts = [cohort for cohort in consortium.cohorts if variable.name in cohort.tables.marginals]
+    points = [consortium.get_points(cohort, variable.name) for cohort in cohorts]
     codes, weights, values = map(np.array, zip(*points, strict=True))
     values = values[:, :, None]
     if not is_numeric(variable):
@@ -113,30 +152,42 @@ def _fit_functions(
     totals, residuals = (np.square(item).sum(axis=1) for item in (values, values - basis @ loadings))
     misfits = np.where(totals > 0, residuals / totals.clip(1e-300), 1.0)
     misfits = np.where(misfits > 1e-5, misfits, 0.0) + 1e-9 * (not variable.is_discrete)
-    return loadings * (totals > 0)[:, None], misfits
+    rows = {cohort: row for row, cohort in enumerate(cohorts)}
+    return FunctionFits(rows, loadings * (totals > 0)[:, None], misfits)
+
+
+def prepare_equations(full: ScoreEquations) -> FullEquations:
+    is_released, is_pair_released = np.isfinite(full.score_variances), np.isfinite(full.information_variances)
+    return FullEquations(
+        full.start,
+        full.scores,
+        full.information,
+        is_released,
+        np.where(is_released, full.score_variances, 0.0),
+        np.where(is_pair_released, full.information_variances, 0.0),
+        1.0 - is_pair_released,
+        full.correlations * _multiply_outer(full.scales),
+    )
 
 
 def reduce_equations(
-    full: ScoreEquations, columns: Array, mean_products: Array
+    full: FullEquations, columns: Array, mean_products: Array
 ) -> tuple[ScoreEquations, Array]:
     """Return the equations of the coefficients in `columns`, and the mean square of the removed predictor.
 
     The first axis of `full`, of `columns` and of the results is the cohort.
     """
-    is_released = np.isfinite(full.score_variances)
+    is_released, information_variances = full.is_released, full.information_variances
     columns = columns * is_released[:, :, None]
     weighted = columns.mT @ mean_products
     diagonals = _get_diagonals(gram := weighted @ columns)
     ridges = (1e-9 * diagonals + (diagonals == 0))[:, None] * np.eye(columns.shape[2])
     start = np.linalg.solve(gram + ridges, weighted @ full.start[:, :, None])[:, :, 0]
     removed, squares = (full.start - _apply_matrices(columns, start)) * is_released, columns**2
-    is_pair_released = np.isfinite(full.information_variances)
-    information_variances = np.where(is_pair_released, full.information_variances, 0.0)
-    score_variances = np.where(is_released, full.score_variances, 0.0)
-    score_variances += _apply_matrices(information_variances, removed**2)
+    score_variances = full.score_variances + _apply_matrices(information_variances, removed**2)
     is_used = np.asarray(squares.any(axis=1))
-    is_known = (squares.mT @ (1.0 - is_pair_released) @ squares == 0) & _multiply_outer(is_used)
-    predicted = columns.mT @ (full.correlations * _multiply_outer(full.scales)) @ columns
+    is_known = (squares.mT @ full.unknown_entries @ squares == 0) & _multiply_outer(is_used)
+    predicted = columns.mT @ full.predicted_information @ columns
     scales = np.sqrt(_get_diagonals(predicted).clip(0))
     reduced = ScoreEquations(
         start,

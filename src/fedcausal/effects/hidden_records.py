@@ -6,6 +6,7 @@ value get average features. See journal/hidden-records.md.
 
 import math
 from collections.abc import Sequence
+from typing import cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,7 +29,7 @@ MAX_LEVEL_DISTANCE = 3.0
 
 def bound_suppressed_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
     """Return each cohort's records on suppressed levels."""
-    has_suppressed_level = [not cohort.get_marginal(name).level_counts.all() for cohort in cohorts]
+    has_suppressed_level = [cohort.has_suppressed_level(name) for cohort in cohorts]
     return _bound_uncounted_records(cohorts, name, has_suppressed_level)
 
 
@@ -140,18 +141,19 @@ def allow_for_attenuation(
     Each cohort's effect rests on `record_counts` records, of which up to `lost_counts` count as average ones.
     """
 
-    def extend_bound(bounds: Array, is_used: NDArray[np.bool_]) -> Array:
-        share = lost_counts[is_used].sum() / max(record_counts[is_used].sum(), 1.0)
-        bounds, side = bounds.copy(), 2 if bounds[0] > 0 else 1
-        bounds[side] = bounds[0] + math.copysign(
-            math.hypot(bounds[side] - bounds[0], bounds[0] * compute_attenuation_bias(share)), side - 1.5
-        )
-        return bounds
+    def extend_bound(bounds: Array, lost_count: float, record_count: float) -> list[float]:
+        bias = compute_attenuation_bias(lost_count / max(record_count, 1.0))
+        extended, side = bounds.tolist(), 2 if bounds[0] > 0 else 1
+        estimate = extended[0]
+        distance = math.hypot(extended[side] - estimate, estimate * bias)
+        extended[side] = estimate + math.copysign(distance, side - 1.5)
+        return list(extended)
 
-    is_used = record_counts > 0
-    site_rows = zip(intervals.sites, intervals.site_indices, strict=True)
-    return intervals._replace(
-        sites=np.array([extend_bound(row, is_used & (site_indices == index)) for row, index in site_rows]),
-        combined=extend_bound(intervals.combined, is_used),
-        prediction=None if intervals.prediction is None else extend_bound(intervals.prediction, is_used),
+    counts = [np.where(record_counts > 0, item, 0.0) for item in (lost_counts, record_counts)]
+    site_counts = (np.bincount(site_indices, item)[intervals.site_indices].tolist() for item in counts)
+    combined, prediction = (
+        None if bounds is None else np.array(extend_bound(bounds, *map(np.sum, counts)))
+        for bounds in (intervals.combined, intervals.prediction)
     )
+    sites = np.array(list(map(extend_bound, intervals.sites, *site_counts)))
+    return intervals._replace(sites=sites, combined=cast(Array, combined), prediction=prediction)

@@ -2,7 +2,7 @@
 
 import math
 from functools import cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -88,11 +88,13 @@ def pool_cohorts(
 
 
 def combine_sites(
-    sites: Estimates, max_between_variance: float = math.inf, predicted_variances: Array | None = None
+    sites: Estimates, between_variance: float | None = None, predicted_variances: Array | None = None
 ) -> Combination:
     """Paule-Mandel weights with the Hartung-Knapp interval, never narrower than the normal one."""
     values, variances, biases = sites
-    count, between_variance = len(values), estimate_between_variance(values, variances, max_between_variance)
+    count = len(values)
+    if between_variance is None:
+        between_variance = estimate_between_variance(values, variances)
     weights = 1 / ((variances if predicted_variances is None else predicted_variances) + between_variance)
     weights, totals = weights / weights.sum(), variances + between_variance
     mean, bias, variance = (
@@ -110,18 +112,25 @@ def combine_sites(
     return Combination(mean, math.hypot(margin, bias), math.hypot(prediction_margin, bias))
 
 
-def estimate_between_variance(values: Array, variances: Array, limit: float = math.inf) -> float:
-    """Return the variance between sites at which Cochran's Q equals its degrees of freedom, or `limit`."""
-    between_variance = 0.0
-    for _ in range(_MAX_ITERATION_COUNT if len(values) > 1 else 0):
-        weights = 1 / (variances + between_variance)
-        squares = (values - weights @ values / weights.sum()) ** 2
-        excess = weights @ squares / (len(values) - 1)
-        if excess < 1 + 1e-6 or between_variance >= limit:
+def estimate_between_variance(values: Array, variances: Array, limit: float = math.inf) -> Any:
+    """Return the variance between sites at which Cochran's Q equals its degrees of freedom, or `limit`.
+
+    The site is the last axis. A site with an infinite variance is absent, and one site must be present.
+    """
+    degrees = np.isfinite(variances).sum(axis=-1) - 1.0
+    between_variances, is_open = np.zeros(degrees.shape), degrees > 0
+    for _ in range(_MAX_ITERATION_COUNT if limit > 0 else 0):
+        weights = 1 / (variances + between_variances[..., None])
+        means = np.vecdot(weights, values) / weights.sum(axis=-1)
+        terms = weights * (values - means[..., None]) ** 2
+        statistics = terms.sum(axis=-1)
+        is_open &= (statistics >= (1 + 1e-6) * degrees) & (between_variances < limit)
+        if not is_open.any():
             break
         # Newton's step on 1 / Q, which is nearly linear in the variance.
-        between_variance += (excess - 1) * (weights @ squares) / (weights**2 @ squares)
-    return min(float(between_variance), limit)
+        slopes = np.where(is_open, degrees * np.vecdot(weights, terms), np.inf)
+        between_variances += (statistics - degrees) * statistics / slopes
+    return np.minimum(between_variances, limit)
 
 
 @cache

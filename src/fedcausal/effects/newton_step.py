@@ -7,6 +7,7 @@ distribution. Without noise nothing is shrunk.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -167,6 +168,7 @@ def _sum_other_cohorts(values: Array) -> Array:
     return np.tensordot(1 - np.eye(len(values)), values, 1)
 
 
+@lru_cache(256)
 def _list_narrow_variances(prior: _Prior, size: int) -> Array:
     rows, columns = np.indices((size, size))
     deviations = np.where(np.minimum(rows, columns) < 2, prior.leading_deviation, prior.other_deviation)

@@ -50,20 +50,13 @@ class CohortEstimate(NamedTuple):
 
 def combine_contrast(estimates: Sequence[CohortEstimate], weights: Array) -> Intervals | None:
     """Combine one weighted sum of the contrasts. Its site indices count the sorted names of the sites."""
-    is_usable = np.array([item.is_usable[weights != 0].all() for item in estimates])
+    is_usable = np.asarray(np.array([item.is_usable for item in estimates])[:, weights != 0].all(axis=1))
     if not is_usable.any():
         return None
-    values, biases, variances, predicted = np.transpose(
-        [
-            (
-                weights @ item.values,
-                np.abs(weights) @ item.biases / np.abs(weights).sum(),
-                weights @ item.covariances @ weights,
-                weights @ item.predicted_covariances @ weights,
-            )
-            for item in estimates
-        ]
-    )
+    values = np.array([item.values for item in estimates]) @ weights
+    biases = np.array([item.biases for item in estimates]) @ np.abs(weights) / np.abs(weights).sum()
+    variances = weights @ np.array([item.covariances for item in estimates]) @ weights
+    predicted = weights @ np.array([item.predicted_covariances for item in estimates]) @ weights
     site_indices = np.unique([item.cohort.site for item in estimates], return_inverse=True)[1]
     cohorts = Estimates(values, np.where(is_usable, variances, np.inf), biases)
     return compute_wald_intervals(cohorts, site_indices, predicted)
@@ -81,6 +74,9 @@ def build_effects(
     `outcome_shares` has the outcome's share in each contrast's records. The default is the estimand's.
     """
     question, names = estimand.question, sorted({item.cohort.site for item in estimates})
+    by_site: dict[str, list[CohortEstimate]] = {name: [] for name in names}
+    for item in estimates:
+        by_site[item.cohort.site].append(item)
     p_value, notes = _test_interaction(estimand, estimates), list(estimand.notes)
     if any(any(item.cohort.tail_biases) for item in estimates):
         notes.append(wording.describe_suppressed_levels(question.outcome))
@@ -93,7 +89,7 @@ def build_effects(
             _build_site_row(
                 estimand.measure,
                 bounds,
-                [item for item in estimates if item.cohort.site == names[site] and item.is_usable[index]],
+                [item for item in by_site[names[site]] if item.is_usable[index]],
             )
             for site, bounds in zip(intervals.site_indices.tolist(), intervals.sites, strict=True)
         ]
@@ -162,11 +158,12 @@ def complete_effect(effect: Effect, outcome_share: float, notes: Sequence[str] =
 
 def convert_bounds(measure: Measure, bounds: Array) -> tuple[float, float, float]:
     """Return an estimate with its lower and upper bound, on the scale of `measure`."""
+    values = bounds.tolist()
     if is_ratio(measure):
-        bounds = np.exp(np.where(np.isinf(bounds), bounds, bounds.clip(-700, 700)))
+        values = [math.exp(value if math.isinf(value) else min(max(value, -700), 700)) for value in values]
     elif measure in ("correlation", "risk_difference"):
-        bounds = bounds.clip(-1, 1)
-    estimate, lower, upper = (float(f"{value:.5g}") for value in bounds.tolist())
+        values = [min(max(value, -1), 1) for value in values]
+    estimate, lower, upper = [float(f"{value:.5g}") for value in values]
     return estimate, lower, upper
 
 

@@ -60,8 +60,10 @@ def compute_score_intervals(curve: EffectCurve, site_indices: NDArray[np.intp]) 
 
     def invert_combined_test(max_between_variance: float) -> Array:
         def test_mean(effects: Array) -> tuple[Array, Array]:
-            rows = map(Estimates._make, zip(*linearize_near(effects), strict=True))
-            results = np.array([combine_sites(row, max_between_variance)[:2] for row in rows])
+            estimates = linearize_near(effects)
+            rows = map(Estimates._make, zip(*estimates, strict=True))
+            between_variances = estimate_between_variance(*estimates[:2], max_between_variance).tolist()
+            results = np.array([item[:2] for item in map(combine_sites, rows, between_variances)])
             return results[:, :1] - effects, results[:, 1:]
 
         return invert_tests(test_mean, 1, curve.limit)[:, 0]

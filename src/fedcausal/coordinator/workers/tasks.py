@@ -3,7 +3,7 @@
 import weakref
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -64,6 +64,8 @@ from fedcausal.web.graph_view import Publication, build_graph_view
 from fedcausal.web.report import render_report
 
 _CACHED_ROSTER_COUNT = 3
+# Of variables times sites. Each takes about 0.3 ms, and reads wait meanwhile.
+_MAX_PRELOADED_MARGINAL_COUNT = 40_000
 
 
 @dataclass
@@ -362,14 +364,16 @@ class TaskRunner:
         graph, explainer = self._read_graph(reference.digest), self._find_explainer(reference)
         if explainer is self._shared_explainer():
             return
-        with suppress(InputError, NotFoundError):
-            explainer.load_inputs(self._thread_count)
-        self._index_separations(reference.digest)
-        self._get_inspector(reference.roster)
-        pairs = [(edge.source, edge.target) for edge in graph.edges[:1]]
-        for x, y in (*pairs, *((item.x, item.y) for item in graph.separated[:1])):
+        is_small = len(graph.variables) * len(graph.sites) <= _MAX_PRELOADED_MARGINAL_COUNT
+        with ExitStack() as stack:
             with suppress(InputError, NotFoundError):
-                explainer.explain_pair(x, y)
+                stack.enter_context(explainer.load_inputs(self._thread_count if is_small else 1))
+            self._index_separations(reference.digest)
+            self._get_inspector(reference.roster)
+            pairs = [(edge.source, edge.target) for edge in graph.edges[:1]]
+            for x, y in (*pairs, *((item.x, item.y) for item in graph.separated[:1])):
+                with suppress(InputError, NotFoundError):
+                    explainer.explain_pair(x, y)
         self._shared_explainer = weakref.ref(explainer)
 
     def _find_explainer(self, graph: messages.GraphReference) -> PairExplainer:

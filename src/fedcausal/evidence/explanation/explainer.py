@@ -2,7 +2,7 @@
 
 import difflib
 from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import cached_property
 from typing import TYPE_CHECKING
 
@@ -107,11 +107,10 @@ class PairExplainer:
                 self._conflict_indices.setdefault(name, set()).add(index)
 
     @cached_property
-    def _findings(self) -> dict[frozenset[str], Finding]:
-        return {
-            **{frozenset((test.x, test.y)): test for test in self._graph.separated},
-            **{frozenset((edge.source, edge.target)): edge for edge in self._graph.edges},
-        }
+    def _findings(self) -> dict[tuple[str, str], Finding]:
+        """A pair is listed in one of its two orders."""
+        findings: dict[tuple[str, str], Finding] = {(test.x, test.y): test for test in self._graph.separated}
+        return findings | {(edge.source, edge.target): edge for edge in self._graph.edges}
 
     @cached_property
     def _adjustment_finder(self) -> AdjustmentFinder:
@@ -126,12 +125,21 @@ class PairExplainer:
 
         return EffectEstimator(self._roster, self._inspector.source, self._withheld_sites, self._fits)
 
-    def load_inputs(self, process_count: int) -> None:
-        """Load what all explanations share, so that no forked process repeats it or calls the source."""
-        _ = self._adjustment_finder
-        if self._inspector and self._estimator and self._estimator.consortium.cohorts:
-            _ = self._inspector.load_engine().summary.subgroup_matrices, self._inspector.has_families
-            self._estimator.load_inputs(process_count)
+    @contextmanager
+    def load_inputs(self, process_count: int) -> Iterator[None]:
+        """Load what all explanations share, so that no forked process calls the source.
+
+        With a `process_count` above 1, that includes all variables, which other processes build while the
+        context runs. Otherwise an estimate builds those that it needs.
+        """
+        with ExitStack() as stack:
+            if self._inspector and self._estimator and self._estimator.consortium.cohorts:
+                self._estimator.load_answers()
+                if process_count > 1:
+                    stack.enter_context(self._estimator.load_variables(process_count))
+                _ = self._inspector.load_engine().summary.subgroup_matrices, self._inspector.has_families
+            _ = self._adjustment_finder
+            yield
 
     def predict_outcome(self, edge: Edge) -> str:
         """Return the end whose regression will probably give the edge's effects."""
@@ -141,7 +149,7 @@ class PairExplainer:
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         check_pair(x, y, self._graph.variables)
-        finding = self._findings.get(frozenset((x, y)))
+        finding = self._findings.get((x, y)) or self._findings.get((y, x))
         if finding is None:
             return self._complete_explanation(self._explain_absence(x, y), None)
         return self.explain_findings([finding], is_complete=True)[0]

@@ -72,9 +72,9 @@ def compute_part(
         ]
 
     if (process_count := min(process_count, len(batches) // _MIN_BATCHES_PER_PROCESS)) > 1:
-        explainer.load_inputs(process_count)
-        # This loads the kernels once for all processes.
-        explain_batch([batches[0][0], batches[-1][-1]])
+        with explainer.load_inputs(process_count):
+            # This loads the kernels once for all processes.
+            explain_batch([batches[0][0], batches[-1][-1]])
     with ForkedMap(explain_batch, batches, process_count) as explaining:
         return explaining.collect_results()
 

@@ -24,8 +24,6 @@ from fedcausal.queries.answer_checks import check_layout
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
-# The arguments of `unpack_family`.
-PackedFamily = tuple[int, NDArray[np.intp], Floats, Floats, Flags]
 
 
 @dataclass(frozen=True)
@@ -91,35 +89,41 @@ def _convert_to_float32(values: Floats) -> NDArray[np.float32]:
 
 def decode_family_answer(query: FamilyQuery, arrays: Arrays) -> list[FamilySums | None]:
     """Return None for each family that the cohort cannot compute, or whose complete cases fail the gate."""
-    return [unpack_family(*item) if item else None for item in split_family_answer(query, arrays)]
+    return list(map(FamilyAnswer(query, arrays).read_family, range(len(query.packed_families))))
 
 
-def split_family_answer(query: FamilyQuery, arrays: Arrays) -> list[PackedFamily | None]:
-    """Like `decode_family_answer`, but leave each family to `unpack_family`."""
-    sums, deviations = arrays["sums"].astype(np.float64), arrays["deviations"].astype(np.float64)
-    pair_flags = np.unpackbits(arrays["pair_flags"]).astype(np.bool_)
-    families: list[PackedFamily | None] = []
-    for is_released in _split_term_flags(query, arrays):
-        if not (size := len(terms := is_released.nonzero()[0])):
-            families.append(None)
-            continue
-        entry_count = size * (size + 1) // 2
-        sum_count, deviation_count = 2 + size + entry_count, 2 + 2 * size
-        families.append(
-            (
-                len(is_released),
-                terms,
-                sums[:sum_count],
-                deviations[:deviation_count],
-                pair_flags[:entry_count],
-            )
+class FamilyAnswer:
+    """Unpacks one family at a time, and copies no array of the answer."""
+
+    def __init__(self, query: FamilyQuery, arrays: Arrays) -> None:
+        self._arrays, term_starts = arrays, _list_term_starts(query)
+        sizes = np.add.reduceat(arrays["term_flags"] > 0, term_starts, dtype=np.int64)
+        # By family, and one further row: its first index in "term_flags", and in each of the other arrays.
+        self._starts = np.column_stack(
+            [
+                np.append(term_starts, len(arrays["term_flags"])),
+                *(np.append(0, np.cumsum(counts)) for counts in _count_values(sizes)),
+            ]
         )
-        sums, deviations, pair_flags = (
-            sums[sum_count:],
-            deviations[deviation_count:],
-            pair_flags[entry_count:],
+
+    def read_family(self, index: int) -> FamilySums | None:
+        flags, entries, sums, deviations = map(slice, *self._starts[index : index + 2].tolist())
+        if entries.start == entries.stop:
+            return None
+        pair_flags = np.unpackbits(self._arrays["pair_flags"][entries.start // 8 : entries.stop // 8 + 1])
+        return unpack_family(
+            flags.stop - flags.start,
+            self._arrays["term_flags"][flags].nonzero()[0],
+            self._arrays["sums"][sums].astype(np.float64),
+            self._arrays["deviations"][deviations].astype(np.float64),
+            pair_flags[entries.start % 8 :][: entries.stop - entries.start].view(np.bool_),
         )
-    return families
+
+
+def _count_values(sizes: NDArray[np.int64]) -> list[NDArray[np.int64]]:
+    """Return the number of pair flags, of sums and of deviations of families with `sizes` released terms."""
+    entry_counts = sizes * (sizes + 1) // 2
+    return [counts * (sizes > 0) for counts in (entry_counts, 2 + sizes + entry_counts, 2 + 2 * sizes)]
 
 
 def unpack_family(
@@ -164,19 +168,14 @@ def check_family_answer(query: FamilyQuery, arrays: Arrays) -> None:
         raise InputError(
             "array 'term_flags' of the answer has a value above 1, or a family without its intercept"
         )
-    sizes = sizes[sizes > 0]
-    entry_count = int((sizes * (sizes + 1) // 2).sum())
+    entry_count, sum_count, deviation_count = (int(counts.sum()) for counts in _count_values(sizes))
     layout["pair_flags"] = (np.uint8, (-(-entry_count // 8),))
-    layout["sums"] = (np.float32, (int((2 + sizes).sum()) + entry_count,))
-    layout["deviations"] = (np.float32, (int((2 + 2 * sizes).sum()),))
+    layout["sums"] = (np.float32, (sum_count,))
+    layout["deviations"] = (np.float32, (deviation_count,))
     check_layout(arrays, layout)
     for name, lower in (("sums", -math.inf), ("deviations", 0.0)):
         if not (np.isfinite(arrays[name]) & (arrays[name] >= lower)).all():
             raise InputError(f"array {name!r} of the answer has a value that is not finite, or under {lower}")
-
-
-def _split_term_flags(query: FamilyQuery, arrays: Arrays) -> list[Flags]:
-    return np.split(arrays["term_flags"] > 0, _list_term_starts(query)[1:])
 
 
 def _list_term_starts(query: FamilyQuery) -> NDArray[np.intp]:

@@ -141,6 +141,12 @@ class FeatureTables:
         """Keep results of `get_table` from another process."""
         self._tables.update(tables)
 
+    def load_tables(self, features: Iterable[Feature]) -> list[FeatureTable | None]:
+        """Like `get_table` of each, but keep no basis, which is 40 times as large as a table."""
+        tables = list(map(self.get_table, features))
+        self._bases.clear()
+        return tables
+
     def get_grid(self, name: str) -> Grid | None:
         marginal = self.marginals[name]
         if marginal.variable.is_discrete:
