@@ -299,7 +299,7 @@ def _describe_contrasts(
         distance /= item.cohort.scales[0] ** 2
         biases = tuple(
             distance * exposure.step * table.magnitude / table.deviation**2 if table else 0.0
-            for table in map(cohort.tables.get_table, exposure.features)
+            for table in cohort.tables.load_tables(exposure.features)
         )
     return item._replace(cohort=replace(item.cohort, contrasts=contrasts, tail_biases=biases))
 

@@ -93,7 +93,7 @@ def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[st
     bounds = {(item.site, item.cohort.cohort_id): np.zeros(len(exposure.features)) for item in cohorts}
     for index in np.flatnonzero(sum(counts.values())):
         cohort, leverages = cohorts[index], np.zeros(len(exposure.features))
-        for column, table in enumerate(map(cohort.tables.get_table, exposure.features)):
+        for column, table in enumerate(cohort.tables.load_tables(exposure.features)):
             if table:
                 limit = MAX_LEVEL_DISTANCE * table.deviation
                 is_level = not is_numeric(scope.get_variable(question.exposure))

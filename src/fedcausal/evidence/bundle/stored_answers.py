@@ -1,6 +1,7 @@
 """An inspector over the contents of a bundle."""
 
 from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from fedcausal.protocol.errors import InputError, NotFoundError
 from fedcausal.protocol.plans import RoundContent, decode_round_content
 from fedcausal.protocol.roster import PlanRound, Roster
 from fedcausal.queries.registry import check_answer
+from fedcausal.runtime.cores import count_usable_cores
 
 
 def describe_answer_key(key: AnswerKey) -> str:
@@ -101,8 +103,11 @@ def list_irregular_names(inspector: Inspector, withheld_sites: Collection[str]) 
 def load_inspector(bundle: BundleReader) -> Inspector:
     """Trust the bundle's content: nothing is verified. The inspector's roster lacks the withheld sites."""
     roster = remove_sites(bundle.read_roster(), bundle.manifest.withheld_sites)
-    decided_tests = DecidedTests(bundle.read_member(name) for name in bundle.list_members(TEST_PREFIX))
-    bodies = {a.key: a.body for name in bundle.list_members(ANSWER_PREFIX) for a in bundle.read_answers(name)}
+    with ThreadPoolExecutor(count_usable_cores()) as pool:
+        segments = pool.map(bundle.read_member, bundle.list_members(TEST_PREFIX))
+        groups = pool.map(bundle.read_answers, bundle.list_members(ANSWER_PREFIX))
+        decided_tests = DecidedTests(segments)
+        bodies = {answer.key: answer.body for group in groups for answer in group}
     return Inspector(
         roster,
         CheckedAnswers(bodies, roster, bundle.read_plan_contents()),

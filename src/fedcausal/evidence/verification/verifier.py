@@ -50,7 +50,7 @@ from fedcausal.protocol.graph_document import GraphDocument, encode_graph
 from fedcausal.protocol.plans import PLAN_ROUND_COUNT, is_complete
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.test_keys import list_keys
-from fedcausal.runtime.bounded_map import FEW_THREAD_COUNT
+from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkedMap
 
 _MEMBER_NAME = re.compile(
@@ -162,7 +162,7 @@ def _check_members(bundle: BundleReader) -> Check:
         is_intact = compute_digest(content) == digests[name]
         return "" if is_intact else f"{name} does not match its digest in the manifest"
 
-    with ThreadPoolExecutor(FEW_THREAD_COUNT) as pool:
+    with ThreadPoolExecutor(count_usable_cores()) as pool:
         problems += filter(None, pool.map(find_problem, digests))
     return build_check("files", f"{len(digests)} files match the manifest", problems)
 

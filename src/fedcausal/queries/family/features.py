@@ -86,14 +86,21 @@ class FeatureTable:
 class _ContinuousBasis:
     """Each array has one entry for each code up to `ZERO_CELL`."""
 
+    marginal: Marginal
+    skew_ratio: float
     values: Floats
     probabilities: Floats
-    curves: list[Floats]
     # The codes between adjacent released quantiles, both included. Each quantile is a value of some record.
     intervals: list[NDArray[np.intp]]
     # Without those in the tails of a variable with many values, which 8 smooth curves cannot single out.
     curve_intervals: list[NDArray[np.intp]]
     has_ties: bool
+
+    @cached_property
+    def curves(self) -> list[Floats]:
+        """The features of the moment answer, with unit variance and always in full number."""
+        table = build_continuous_map(self.marginal, CURVE_BASIS_SIZE, self.skew_ratio, 1.0).table
+        return [row / math.sqrt(sum_in_order(self.probabilities * row * row)) for row in table]
 
 
 class FeatureTables:
@@ -290,11 +297,8 @@ def _exclude_levels(marginal: Marginal, is_kept: NDArray[np.bool_]) -> Marginal:
 
 
 def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
-    """The curves are the features of the moment answer, with unit variance and always in full number."""
     skew_ratio = estimate_skew_ratio(marginal, count_noise)
-    feature_map = build_continuous_map(marginal, CURVE_BASIS_SIZE, skew_ratio, 1.0)
-    grid = feature_map.grid
-    assert grid is not None
+    grid = fit_feature_grid(marginal.quantiles, CELL_COUNT, marginal.zero_count > 0)
     values = grid.decode_positions(np.arange(CELL_COUNT) + 0.5)
     scores, quantile_scores = (
         compute_scores((items - grid.center) / (grid.scale / 2), skew_ratio)
@@ -303,7 +307,6 @@ def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
     zero_share = marginal.zero_count / marginal.observed_count
     cell_probabilities = estimate_cell_weights(scores, quantile_scores, 0.05)
     probabilities = np.append(cell_probabilities * (1 - zero_share), [0.0, zero_share])
-    curves = [row / math.sqrt(sum_in_order(probabilities * row * row)) for row in feature_map.table]
     quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))
     intervals = [np.arange(max(low - 1, 0), high + 1) for low, high in pairwise(quantile_codes)]
     widths = np.diff(np.sort(quantile_scores))
@@ -316,7 +319,13 @@ def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
         intervals.append(np.array([ZERO_CELL, quantile_codes[np.abs(marginal.quantiles).argmin()]]))
     curve_intervals = intervals if zero_share or has_tied_median(marginal.quantiles) else central_intervals
     return _ContinuousBasis(
-        np.append(values, [0.0, 0.0]), probabilities, curves, intervals, curve_intervals, has_ties
+        marginal,
+        skew_ratio,
+        np.append(values, [0.0, 0.0]),
+        probabilities,
+        intervals,
+        curve_intervals,
+        has_ties,
     )
 
 
