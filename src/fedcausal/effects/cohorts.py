@@ -3,7 +3,7 @@
 import math
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
 from itertools import combinations
 from typing import NamedTuple
 
@@ -42,6 +42,8 @@ from fedcausal.queries.subgroups import find_selectors
 MAX_MERGED_SHARE = 0.02
 _RANGE_PROBABILITIES = np.array([QUANTILE_PROBABILITIES[0], 0.5, QUANTILE_PROBABILITIES[-1]])
 _POINT_PROBABILITIES = (np.arange(200) + 0.5) / 200
+# At 5 kB each.
+_CACHED_POINTS_COUNT = 16_000
 
 
 class Points(NamedTuple):
@@ -165,7 +167,7 @@ class Consortium:
         self._subgroups = {subgroup.name: subgroup for subgroup in roster.dictionary.subgroups}
         self._site_variables = {site.name: site.variable_names for site in roster.sites}
         self._distributions: dict[str, dict[ReleasedCohort, Marginal]] = {}
-        self._points: dict[tuple[ReleasedCohort, str], Points] = {}
+        self.get_points = lru_cache(_CACHED_POINTS_COUNT)(self._build_points)
 
     @cached_property
     def cohorts(self) -> list[ReleasedCohort]:
@@ -188,18 +190,14 @@ class Consortium:
             self._distributions[name] = dict(zip(cohorts, marginals, strict=True))
         return self._distributions[name][cohort]
 
-    def get_points(self, cohort: ReleasedCohort, name: str) -> Points:
+    def _build_points(self, cohort: ReleasedCohort, name: str) -> Points:
         """Return `get_distribution` as its levels, or as equally probable quantiles."""
-        if (cohort, name) not in self._points:
-            marginal = self.get_distribution(cohort, name)
-            if grid := cohort.tables.get_grid(name):
-                values = marginal.get_quantiles(_POINT_PROBABILITIES)
-                points = Points(grid.encode_values(values), np.ones(len(values)), values)
-            else:
-                levels = np.arange(len(marginal.level_counts))
-                points = Points(levels, marginal.level_counts.astype(np.float64), levels.astype(np.float64))
-            self._points[cohort, name] = points
-        return self._points[cohort, name]
+        marginal = self.get_distribution(cohort, name)
+        if grid := cohort.tables.get_grid(name):
+            values = marginal.get_quantiles(_POINT_PROBABILITIES)
+            return Points(grid.encode_values(values), np.ones(len(values)), values)
+        levels = np.arange(len(marginal.level_counts))
+        return Points(levels, marginal.level_counts.astype(np.float64), levels.astype(np.float64))
 
     def read_answers(self, cohorts: Sequence[ReleasedCohort], query: Query) -> list[Arrays]:
         keys = [AnswerKey(item.site, item.cohort.cohort_id, query) for item in cohorts]

@@ -140,7 +140,7 @@ def estimate_residual_deviation(items: Sequence[CohortSums], solution: Solution)
 
 def solve_equations(equations: list[ScoreEquations]) -> Solution:
     steps = compute_steps(equations)
-    is_free, is_estimated = steps.is_free.T, steps.is_free.any(axis=0)
+    is_free, is_estimated = steps.is_free.T, np.asarray(steps.is_free.any(axis=0))
     variances, predicted = (
         np.where(is_free, np.einsum("cii->ic", item), np.inf)[is_estimated]
         for item in (steps.covariances, steps.predicted_covariances)

@@ -60,7 +60,9 @@ _MISFIT_BIAS_RATIO, _CONTINUOUS_BIAS_SHARE = 2.5, 0.01
 _OWN_CURVATURE_SHARE = 0.5
 # Allowances for the sites' record weights.
 _INDIRECT_BIAS_SHARE, _CURVED_BIAS_SHARE = 0.15, 0.25
-_CACHED_FAMILY_COUNT, _CACHED_FIT_COUNT = 32, 1024
+# Of families times cohorts, at about 200 kB each.
+_CACHED_SYSTEM_COUNT = 2000
+_MIN_CACHED_FAMILY_COUNT, _CACHED_FIT_COUNT = 4, 1024
 
 
 class _Location(NamedTuple):
@@ -86,7 +88,10 @@ class FamilyEstimator:
         self._answers: dict[str, dict[ReleasedCohort, FamilyAnswer]] = {}
         # The variables whose features have their tables in every cohort.
         self._loaded_names: set[str] = set()
-        self._read_family = lru_cache(_CACHED_FAMILY_COUNT)(self._load_family)
+        family_count = _CACHED_SYSTEM_COUNT // max(
+            sum(len(site.cohorts) for site in consortium.roster.sites), 1
+        )
+        self._read_family = lru_cache(max(family_count, _MIN_CACHED_FAMILY_COUNT))(self._load_family)
         self._fit_functions = lru_cache(_CACHED_FIT_COUNT)(partial(fit_functions, consortium))
 
     def load_answers(self) -> None:
