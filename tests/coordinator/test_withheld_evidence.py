@@ -7,6 +7,8 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.client import Client
+from fedcausal.coordinator import services
+from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.transport.background import run_in_background
@@ -57,6 +59,20 @@ def test_searches_cannot_bisect_a_concealed_statistic(cluster, site, graph, kind
     assert f"the evidence of {site.name} is withheld" in cluster.wait_for_state(search_id, "failed").error
     for thresholds in (OFFICIAL_THRESHOLDS, Thresholds(min_effect=0.05)):
         cluster.wait_for_graph(cluster.submit_search(kind=kind, max_depth=0, thresholds=thresholds))
+
+
+def test_concealed_graph_needs_no_worker_and_equals_that_of_a_worker(cluster, site, graph, monkeypatch):
+    def read_graph():
+        monkeypatch.setattr(node.services, "_presentations", AsyncCache(1))
+        return api.GET_GRAPH.call(connection, search_id=api.LATEST).graph
+
+    node, connection = cluster.nodes[replica_id := cluster.find_leader_id()], cluster.connect_to(replica_id)
+    site.send_offer(allows_evidence_bundles=False)
+    with monkeypatch.context() as patch:
+        patch.setattr(node.services, "_bulk_readers", None)
+        concealed = read_graph()
+    monkeypatch.setattr(services, "_MAX_THREAD_GRAPH_BYTES", 0)
+    assert read_graph() == concealed != graph
 
 
 def test_site_without_a_usable_cohort_restricts_no_schedule(cluster, site, create_site):

@@ -45,6 +45,8 @@ _PRELOAD_INTERVAL = 2.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
+# Decoding a graph holds the interpreter lock, and so stops consensus, for about 0.1 s at this size.
+_MAX_THREAD_GRAPH_BYTES = 12 << 20
 # The key and the bookkeeping of a cached result.
 _RESULT_OVERHEAD_BYTES = 256
 
@@ -226,13 +228,12 @@ class Services:
 
     async def _read_concealed_graph(self, graph: messages.GraphReference, local_only: bool) -> bytes:
         withheld_sites = graph.roster.withheld_sites
-        if withheld_sites and not graph.possibly_not_latest:
-            # Decoding holds the interpreter lock, so a thread would stop consensus too.
-            return await self._bulk_readers.run_task(messages.ConcealGraph(graph), self.handle_read_call)
         content = await self.store.read_graph(graph.digest, local_only)
         if not withheld_sites:
             return content
-        # A worker takes seconds to start, and a lone replica must serve this at once.
+        if len(content) > _MAX_THREAD_GRAPH_BYTES and not graph.possibly_not_latest:
+            return await self._bulk_readers.run_task(messages.ConcealGraph(graph), self.handle_read_call)
+        # A worker takes seconds to start. A lone replica must serve this at once, and so must a restored one.
         concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
         return await asyncio.to_thread(_conceal_document, content, concealment)
 
