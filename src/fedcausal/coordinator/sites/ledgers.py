@@ -73,6 +73,8 @@ class Ledgers:
             command = replace(command, public_key=pinned_key)
         # The site's answers follow at once, and are checked against these.
         self._commitments.put_value(command.segment.digest, commitments)
+        # A search reads these of every site in turn, so a load would delay all the others.
+        self._round_charges.put_value(command.segment.digest, _index_round_charges([signed_entry]))
         try:
             await writer.commit(command, segment, command.segment.digest)
         except ConflictError:

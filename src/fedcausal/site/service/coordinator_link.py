@@ -59,6 +59,7 @@ class CoordinatorLink:
         self._retry_timeout = retry_timeout
         self._connection = self._create_connection(read_credential(credential_path))
         self._response_timeouts: dict[str, float] = {}
+        self._poll_duration = messages.POLL_DURATION
         # The leader holds one upload for each path.
         self._uploaders = {
             path: (Uploader(method, path), threading.Lock())
@@ -172,7 +173,7 @@ class CoordinatorLink:
                 batches.append(messages.decode_message(content, messages.WorkBatch))
             except InputError as error:
                 refusals.append(messages.Refusal(header.batch_id, "invalid_query", str(error)))
-        duration = min(update.poll_duration, messages.MAX_POLL_DURATION)
+        duration = self._poll_duration = min(update.poll_duration, messages.MAX_POLL_DURATION)
         return messages.WorkUpdate(
             tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names, duration
         ), refusals
@@ -203,11 +204,11 @@ class CoordinatorLink:
             return response.status_code, response.content
         check_consent()
         min_timeout = _POLL_TIMEOUT if path == messages.WORK_PATH else _RESPONSE_TIMEOUT
+        # Longer polls mean more sites, whose requests queue at the leader.
+        min_timeout *= self._poll_duration / messages.POLL_DURATION
         base_timeout, started_at = max(self._response_timeouts.get(path, 0), min_timeout), time.monotonic()
         # The request may wait behind the chunks of an upload.
         queue_delay = 2 * max(uploader.chunk_duration for uploader, _ in self._uploaders.values())
-        extension = message.duration - messages.POLL_DURATION if isinstance(message, messages.WorkPoll) else 0
-        transfer_duration = len(content or b"") / _MIN_BYTES_PER_SECOND
         try:
             response = self._connection.send_request(
                 method,
@@ -215,7 +216,7 @@ class CoordinatorLink:
                 content=content,
                 content_type=messages.CONTENT_TYPE,
                 params=parameters or None,
-                response_timeout=base_timeout + queue_delay + extension + transfer_duration,
+                response_timeout=base_timeout + queue_delay + len(content or b"") / _MIN_BYTES_PER_SECOND,
                 # The agent retries a charge itself, and serves other batches between the attempts.
                 should_retry=(method, path) != ("POST", messages.LEDGER_PATH),
             )
@@ -223,6 +224,6 @@ class CoordinatorLink:
             # A leader that is merely slow must eventually get enough time.
             self._response_timeouts[path] = min(2 * base_timeout, _MAX_RESPONSE_TIMEOUT)
             raise
-        duration = time.monotonic() - started_at - extension
+        duration = time.monotonic() - started_at
         self._response_timeouts[path] = min(_TIMEOUT_FACTOR * duration, _MAX_RESPONSE_TIMEOUT)
         return response.status_code, response.content
