@@ -96,6 +96,10 @@ def test_engine_without_a_dead_site_is_loaded_while_others_compute(
         finished_tasks.append(task)
         return result
 
+    def list_smaller_preloads():
+        tasks = (item for item in list(finished_tasks) if isinstance(item, messages.LoadEngine))
+        return [item for item in tasks if item.settings and len(item.roster.sites) < len(sites)]
+
     async def start_preloading():
         return asyncio.create_task(preload_engines(services, lambda: True))
 
@@ -111,9 +115,7 @@ def test_engine_without_a_dead_site_is_loaded_while_others_compute(
     preloading = cluster.run_coroutine(start_preloading())
     try:
         disconnect_site(sites[0], silence=10_000)
-        (task,) = wait_until(
-            lambda: [item for item in finished_tasks if isinstance(item, messages.LoadEngine)]
-        )
+        task, *_ = wait_until(list_smaller_preloads)
     finally:
         preloading.get_loop().call_soon_threadsafe(preloading.cancel)
     script_plan_work(sites[1], "answer")

@@ -8,7 +8,8 @@ import msgspec
 import pytest
 
 from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary_digest
-from fedcausal.coordinator.searches.steps import SiteView, decide_step
+from fedcausal.coordinator.searches.steps import SiteView, decide_step, predict_roster
+from fedcausal.independence.engine_cache import compute_engine_key
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import PLAN_ROUNDS, SUMMARY_ROUNDS, get_epoch
@@ -117,6 +118,36 @@ def consortium():
 
 def collect_query_ids(roster):
     return {cohort.query_ids for site in roster.sites for cohort in site.cohorts}
+
+
+@pytest.mark.parametrize("failed_names", ["", "b"])
+@pytest.mark.parametrize("step_count", [3, 5])
+def test_prediction_during_a_round_is_the_roster_after_it_without_that_round(step_count, failed_names):
+    consortium = FakeConsortium()
+    for _ in range(step_count):
+        consortium.perform_step()
+    views = {name: site.build_view() for name, site in consortium.sites.items()}
+    awaited_names = views.keys() - set(failed_names)
+
+    roster, has_all_summaries = predict_roster(consortium.plans, DICTIONARY, views, START_DATE, awaited_names)
+    for _ in range(2):
+        consortium.perform_step(failed_names)
+
+    expected = consortium.step.roster
+    assert has_all_summaries and roster.plan == expected.plan
+    assert compute_engine_key(roster) == compute_engine_key(expected)
+    assert collect_query_ids(roster) == {query_ids[:-1] for query_ids in collect_query_ids(expected)}
+
+
+def test_prediction_has_only_the_sites_whose_summaries_are_stored():
+    consortium = FakeConsortium()
+    consortium.perform_step()
+    consortium.perform_step("bc")
+    views = {name: site.build_view() for name, site in consortium.sites.items()}
+
+    roster, has_all_summaries = predict_roster([], DICTIONARY, views, START_DATE, {"b", "c"})
+
+    assert ([site.name for site in roster.sites], has_all_summaries) == (["a", "d", "e"], False)
 
 
 @pytest.mark.parametrize("step_count", range(6))

@@ -1,5 +1,6 @@
 """Derives one round of the query plan: a function of a roster's dictionary and stored answers."""
 
+from collections import defaultdict
 from dataclasses import replace
 from itertools import chain, compress
 from typing import Literal
@@ -7,15 +8,17 @@ from typing import Literal
 import numpy as np
 from msgspec import structs
 
-from fedcausal.discovery.inputs import load_evidence, read_inputs
+from fedcausal.discovery.inputs import SearchInputs, load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.pinning import pin_orders
+from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.families import build_family, find_strong_pairs, list_responses
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.discovery.skeleton.table_plan import plan_tables
 from fedcausal.independence.engine import TestEngine
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.family.design import PinnedOrders, Regression, RoundDesign, encode_design
+from fedcausal.independence.family.statistic import FamilyFit
 from fedcausal.independence.family.terms import IndexedFamily
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.privacy.round_prices import get_round_price
@@ -25,6 +28,7 @@ from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.family_queries import (
     FamilyQuery,
     FamilyRound,
+    Feature,
     QuerySizeError,
     Table,
     build_family_query,
@@ -47,14 +51,11 @@ def derive_plan_round(
     roster: Roster, source: StoredInputs, thread_count: int | None = None, cache: EngineCache | None = None
 ) -> RoundContent:
     """Return the round that follows those of `roster.plan`. No setting of a search has any effect on it."""
-    engine, dictionary = (cache or EngineCache()).load_engine(roster, source, thread_count), roster.dictionary
+    engine = (cache or EngineCache()).load_engine(roster, source, thread_count)
     inputs = read_inputs(engine, engine.compute_planned_records)
-    round_index = len(inputs.designs)
-    variables = np.flatnonzero(inputs.is_usable).tolist()
-    if len(variables) < 2:
+    if (evidence := load_plan_evidence(inputs)) is None:
         return RoundContent(None, encode_design(RoundDesign([], [], None)))
-    rule = VerdictRule(len(dictionary.names), inputs.get_records, Thresholds())
-    evidence = load_evidence(inputs, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
+    round_index, variables = len(inputs.designs), evidence.tester.variables.tolist()
     indices = dict(enumerate(variables))
     planned, challenges = plan_round(evidence, is_repair=round_index > 0)
     planned += [replace(item, is_challenge=True) for item in challenges]
@@ -76,6 +77,15 @@ def derive_plan_round(
     if isinstance(content.query, FamilyQuery) and (max_count := _get_max_record_count(roster, source)):
         return RoundContent(structs.replace(content.query, max_record_count=max_count), content.details)
     return content
+
+
+def load_plan_evidence(inputs: SearchInputs) -> Evidence | None:
+    """Return None if fewer than two variables have data."""
+    dictionary, variables = inputs.summary.dictionary, np.flatnonzero(inputs.is_usable).tolist()
+    if len(variables) < 2:
+        return None
+    rule = VerdictRule(len(dictionary.names), inputs.get_records, Thresholds())
+    return load_evidence(inputs, rule, IndexedKnowledge(Knowledge(), dictionary), variables)
 
 
 def _get_max_record_count(roster: Roster, source: StoredInputs) -> int:
@@ -100,7 +110,8 @@ def build_round(
         _build_tables(engine.roster.dictionary, tabulated),
     )
     # One invalid family would fail every search. Moment tests decide the pairs of an omitted regression.
-    is_valid = [_are_valid(engine.roster.dictionary, group) for group in families]
+    valid_features: dict[int, Feature] = {}
+    is_valid = [_are_valid(engine.roster.dictionary, group, valid_features) for group in families]
     regressions, families = list(compress(regressions, is_valid)), list(compress(families, is_valid))
     query, count = _build_query(engine.roster, families, tables, round_name)
     design = RoundDesign(regressions[:count] + tabulated, families[:count] + [[] for _ in tabulated], orders)
@@ -128,9 +139,11 @@ def _build_families(
     variance = _SQUARED_NORM_PER_FAMILY * (len(regressions) + 5) * np.mean(0.5 / np.array(rhos))
     summary, families = engine.summary, []
     strong_pairs = find_strong_pairs(fit for item in engine.families.regressions for fit in item.fits)
+    fits_by_child = defaultdict[int, list[FamilyFit]](list)
+    for item in engine.families.regressions:
+        fits_by_child[item.regression.child] += item.fits
     for regression in regressions:
-        earlier = [item for item in engine.families.regressions if item.regression.child == regression.child]
-        fits = [fit for item in earlier for fit in item.fits]
+        fits = fits_by_child[regression.child]
         families.append(
             [
                 build_family(
@@ -147,10 +160,12 @@ def _build_families(
     return families
 
 
-def _are_valid(dictionary: Dictionary, families: list[IndexedFamily]) -> bool:
+def _are_valid(
+    dictionary: Dictionary, families: list[IndexedFamily], valid_features: dict[int, Feature]
+) -> bool:
     try:
         for family in families:
-            validate_family(dictionary, family.query)
+            validate_family(dictionary, family.query, valid_features)
     except InputError:
         return False
     return True

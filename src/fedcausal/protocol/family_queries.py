@@ -307,9 +307,10 @@ def validate_family_query(dictionary: Dictionary, query: FamilyQuery) -> None:
     for name, (count, limit) in sizes.items():
         if count > limit or not (count or query.tables):
             raise QuerySizeError(f"the family query has {count} {name}; expected 1 to {limit}")
+    valid_features: dict[int, Feature] = {}
     for index, family in enumerate(query.families):
         try:
-            validate_family(dictionary, family)
+            validate_family(dictionary, family, valid_features)
         except InputError as error:
             raise InputError(f"family {index} (response {family.response.variable!r}): {error}") from None
 
@@ -345,9 +346,15 @@ def _validate_tables(dictionary: Dictionary, query: FamilyQuery) -> None:
         raise QuerySizeError(f"the family query has {cell_count} cells; the limit is {MAX_CELL_COUNT}")
 
 
-def validate_family(dictionary: Dictionary, family: Family) -> None:
+def validate_family(
+    dictionary: Dictionary, family: Family, valid_features: dict[int, Feature] | None = None
+) -> None:
+    """`valid_features` has by `id` the features that passed under `dictionary`, and gains the new ones."""
+    valid_features = {} if valid_features is None else valid_features
     for feature in family.features:
-        _validate_feature(dictionary, feature)
+        if id(feature) not in valid_features:
+            _validate_feature(dictionary, feature)
+            valid_features[id(feature)] = feature
         if isinstance(feature, Missing) and feature.variable not in family.optional:
             raise InputError(f"variable {feature.variable!r} has a Missing feature, but is not in `optional`")
     filter_names = {item.variable for item in family.filters}

@@ -1,11 +1,11 @@
 """A follower's copy of the plan round that the leader is deriving, so that a failover repeats none of it."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from fedcausal.coordinator.searches.enrolment import build_site_view
-from fedcausal.coordinator.searches.steps import decide_step
+from fedcausal.coordinator.searches.steps import SiteView, decide_step
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.exclusions import (
     find_departure,
@@ -14,8 +14,9 @@ from fedcausal.coordinator.sites.exclusions import (
     find_recovery_exclusion,
 )
 from fedcausal.coordinator.workers import messages
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.roster import Roster
+from fedcausal.protocol.roster import Plan, Roster
 from fedcausal.runtime.calendar_clock import get_today
 
 _FOLLOW_INTERVAL = 0.1
@@ -46,6 +47,20 @@ async def follow_derivations(services: Services, should_follow: Callable[[], boo
 
 async def _rebuild_sources(services: Services, version: str, population_name: str) -> Roster | None:
     """The leader derives a round once every site that still owes an answer has failed."""
+    plans, dictionaries, views = await read_step_inputs(services, population_name)
+    for dictionary in dictionaries:
+        with suppress(InputError):
+            failed_names = decide_step(plans, dictionary, views, get_today()).requests.keys()
+            sources = decide_step(plans, dictionary, views, get_today(), failed_names).roster
+            if sources.version == version:
+                return sources
+    return None
+
+
+async def read_step_inputs(
+    services: Services, population_name: str
+) -> tuple[Sequence[Plan], list[Dictionary], dict[str, SiteView]]:
+    """Return the arguments of `decide_step` from the log, with the newest dictionary and that in service."""
     store, state = services.store, services.store.state
     views = {}
     for name, site in sorted(state.sites.items()):
@@ -61,11 +76,8 @@ async def _rebuild_sources(services: Services, version: str, population_name: st
     dictionaries = [await store.read_dictionary(state.dictionary_digest)]
     if (official := next(state.iterate_official_searches(), None)) and official.status.roster_version:
         dictionaries.append((await store.read_roster(official.status.roster_version)).dictionary)
-    for unrestricted in dictionaries:
+    restricted = []
+    for dictionary in dict.fromkeys(dictionaries):
         with suppress(InputError):
-            dictionary = store.restrict_dictionary(unrestricted, population_name)
-            failed_names = decide_step(plans, dictionary, views, get_today()).requests.keys()
-            sources = decide_step(plans, dictionary, views, get_today(), failed_names).roster
-            if sources.version == version:
-                return sources
-    return None
+            restricted.append(store.restrict_dictionary(dictionary, population_name))
+    return plans, restricted, views

@@ -6,6 +6,7 @@ No input comes from a search's settings, so no search changes what a site is ask
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -72,6 +73,23 @@ def decide_step(
     return _Collection(plans, dictionary, sites).decide_step(today, failed_names)
 
 
+class RosterPrediction(NamedTuple):
+    # Of the sites whose summaries are stored. Each cohort lists the rounds that it has answered so far.
+    roster: Roster
+    has_all_summaries: bool
+
+
+def predict_roster(
+    plans: Sequence[Plan],
+    dictionary: Dictionary,
+    sites: Mapping[str, SiteView],
+    today: date,
+    awaited_names: Collection[str],
+) -> RosterPrediction:
+    """Predict the roster of `decide_step` once `awaited_names` have answered, and no other site has."""
+    return _Collection(plans, dictionary, sites).predict_roster(today, awaited_names)
+
+
 def _collect_source_ids(plan: Plan | None) -> set[tuple[str, str]]:
     """Return the site and the id of each cohort that a round of `plan` itself was derived from."""
     sites = (site for item in (plan.rounds if plan else ()) for site in item.sources)
@@ -110,6 +128,24 @@ class _Collection:
                 sites.append(RosterSite(name, tuple(cohorts)))
         roster = build_roster(self._dictionary, sites, plan, self._plans)
         return Step(roster, requests, exports, self._exclusions)
+
+    def predict_roster(self, today: date, awaited_names: Collection[str]) -> RosterPrediction:
+        failed_names = self.decide_step(today, ()).requests.keys() - awaited_names
+        step = self.decide_step(today, failed_names)
+        plan, sites = step.roster.plan, []
+        assert plan is not None
+        exports = {name: item for name, item in step.exports.items() if name not in failed_names}
+        for name, export in exports.items():
+            cohorts = []
+            for cohort in export.cohorts:
+                stored_ids = self._sites[name].stored_query_ids[cohort.cohort_id]
+                if all(key in stored_ids for key in SUMMARY_QUERIES):
+                    query_ids = (key for key in self._list_query_ids(name, cohort, plan) if key in stored_ids)
+                    cohorts.append(self._pin_cohort(name, cohort, tuple(query_ids)))
+            if len(cohorts) == len(export.cohorts):
+                sites.append(RosterSite(name, tuple(cohorts)))
+        roster = build_roster(self._dictionary, sites, plan, self._plans)
+        return RosterPrediction(roster, len(sites) == len(exports))
 
     def _list_candidates(self) -> tuple[dict[str, list[OfferedExport]], dict[str, ExcludedSite]]:
         """Return each site's usable exports, newest first, or else its exclusion."""

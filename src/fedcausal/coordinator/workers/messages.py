@@ -82,9 +82,14 @@ class DeriveRound(Message, frozen=True):
 
 
 class LoadEngine(Message, frozen=True):
-    """The worker keeps the pooled summaries of `roster` for a later task. The result is empty."""
+    """The worker keeps the pooled summaries of `roster` for a later task. The result is empty.
+
+    It then precomputes the next stage of a search with `settings`, until its next task arrives.
+    """
 
     roster: Roster
+    # None if further sites will join `roster`. The worker then only converts the summaries of each cohort.
+    settings: SearchSettings | None = None
 
 
 class RunSearch(Message, frozen=True):

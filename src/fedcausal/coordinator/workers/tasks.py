@@ -21,6 +21,7 @@ from fedcausal.coordinator.workers.following import FollowedTests
 from fedcausal.coordinator.workers.separation_index import SeparationIndex
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
+from fedcausal.discovery.precomputation import precompute_next_stage
 from fedcausal.discovery.result import Progress
 from fedcausal.effects.fit import advance_fit, read_answers
 from fedcausal.effects.fit_records import Fit, decode_fit, encode_fit
@@ -59,6 +60,7 @@ from fedcausal.protocol.plans import encode_round_content
 from fedcausal.protocol.roster import TEST_CODE_VERSION, Roster
 from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import build_batches
+from fedcausal.runtime.background_task import BackgroundTask
 from fedcausal.web.endpoints import ExportResponse
 from fedcausal.web.graph_view import Publication, build_graph_view
 from fedcausal.web.report import render_report
@@ -78,6 +80,7 @@ class TaskRunner:
     def __init__(self, channel: Channel, thread_count: int) -> None:
         self._channel = channel
         self._thread_count, self._engines = thread_count, EngineCache()
+        self._precomputation = BackgroundTask()
         self._rosters: OrderedDict[str, _CachedRoster] = OrderedDict()
         self._read_graph = lru_cache(_CACHED_ROSTER_COUNT)(self._load_graph)
         self._index_separations = lru_cache(_CACHED_ROSTER_COUNT)(
@@ -92,6 +95,7 @@ class TaskRunner:
 
     def run_task(self, task: messages.Task) -> bytes:
         """Return the result, which is JSON unless it is a report or a plan's round."""
+        self._precomputation.cancel_function()
         try:
             return self._compute_result(task)
         finally:
@@ -105,9 +109,8 @@ class TaskRunner:
                 return encode_round_content(
                     derive_plan_round(sources, source, self._thread_count, self._engines)
                 )
-            case messages.LoadEngine(sources):
-                source = ReplicaAnswerSource(self._channel, sources)
-                _ = self._engines.load_engine(sources, source, self._thread_count).summary
+            case messages.LoadEngine():
+                self._load_engine(task)
             case messages.RunSearch():
                 return self._run_search(task)
             case messages.FindTests(roster, request):
@@ -169,6 +172,15 @@ class TaskRunner:
             case messages.WriteBundle():
                 return msgspec.json.encode(self._write_bundle(task))
         return b""
+
+    def _load_engine(self, task: messages.LoadEngine) -> None:
+        source, settings = ReplicaAnswerSource(self._channel, task.roster), task.settings
+        if settings is None:
+            return self._engines.load_strata(task.roster, source, self._thread_count)
+        engine = self._engines.load_engine(task.roster, source, self._thread_count)
+        # This reads the remaining answers. The replica serves calls only during a task.
+        _ = engine.families
+        self._precomputation.start_function(lambda: precompute_next_stage(engine, settings))
 
     def _run_search(self, task: messages.RunSearch) -> bytes:
         def report_progress(progress: Progress) -> None:

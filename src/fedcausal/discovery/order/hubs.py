@@ -96,7 +96,7 @@ def correct_variances(summary: Summary, is_parent: Flags, pool: Executor | None 
     if (scaled == matrix).all():
         return correlations
     identity = np.eye(len(matrix))
-    repaired = repair_matrix(scaled - MIN_RESIDUAL_VARIANCE * identity, errors)
+    repaired = repair_matrix(scaled - MIN_RESIDUAL_VARIANCE * identity, errors, pool)
     return Correlations(starts, repaired + MIN_RESIDUAL_VARIANCE * identity, errors)
 
 

@@ -1,7 +1,7 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor, wait
+from concurrent.futures import Executor, Future, wait
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any
@@ -33,6 +33,7 @@ from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
+from fedcausal.runtime.bounded_map import map_with_caller
 
 # The number of samples whose parents are fitted.
 _GRAPH_COUNT = 48
@@ -100,24 +101,50 @@ def find_orders(
 ) -> Orders:
     """Sample one graph, correct the input for the cliques in it, and sample the orders.
 
-    The first chain leaves the interpreter and the other threads idle, so `side_tasks` run beside it.
+    The first chain leaves the other threads idle, so `side_tasks` run beside it.
     """
-    must_precede, ranks = find_precedence(summary, knowledge), _rank_variables(summary)
-    map_tasks = pool.map if pool else map
-    model = _get_plain_model(summary)
-    futures = [pool.submit(task) for task in side_tasks] if pool else []
+    must_precede = find_precedence(summary, knowledge)
+    key = find_orders, np.packbits(must_precede).tobytes()
+    futures: list[Future[object]] = []
+
+    def start_task(task: Callable[[], object]) -> None:
+        futures.extend([pool.submit(task)] if pool else [])
+
+    try:
+        for task in side_tasks:
+            start_task(task)
+        orders: Orders = summary.results.get_value(
+            key, lambda: _sample_orders(summary, must_precede, pool, start_task)
+        )
+    finally:
+        wait(futures)
+    return orders
+
+
+def _sample_orders(
+    summary: Summary,
+    must_precede: NDArray[np.bool_],
+    pool: Executor | None,
+    start_task: Callable[[Callable[[], object]], None],
+) -> Orders:
+    ranks, map_tasks, model = (
+        _rank_variables(summary),
+        partial(map_with_caller, pool),
+        _get_plain_model(summary),
+    )
     pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT, PILOT_CHAIN)[-1]
     is_parent, model = correct_model(summary, pilot, pool)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
-    chains = list(map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT)))
+    chains = map_tasks(partial(_run_chain, model, must_precede, ranks), range(_CHAIN_COUNT))
     positions = np.vstack(_restart_stuck_chains(model, chains, must_precede, map_tasks))
     first = _find_consensus(summary, positions, _fit_graphs(summary, positions, pool)[1], must_precede)
+    # This caches the joint causes, which do not depend on the consensus.
+    start_task(partial(build_orders, summary, positions, first))
     # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
     refined = continue_chain(model, np.array(first), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
     second = _find_consensus(summary, refined, _fit_graphs(summary, refined, pool)[1], must_precede)
-    counts = [fit_parents(model, np.array(item)).is_parent.sum() for item in (first, second)]
+    counts = map_tasks(lambda order: fit_parents(model, np.array(order)).is_parent.sum(), (first, second))
     consensus = second if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else first
-    wait(futures)
     return build_orders(summary, positions, consensus, pool)
 
 
@@ -134,14 +161,14 @@ def correct_model(
     is_parent = _fit_graph(model, positions)
     if (corrected := correct_variances(summary, is_parent, pool)) is not summary.order_correlations:
         model = create_pairwise_model(corrected)
-    return is_parent, _fit_bias_share(model, positions)
+    return is_parent, _fit_bias_share(model, positions, pool)
 
 
 def _restart_stuck_chains(
     model: Model,
     chains: list[NDArray[np.int16]],
     must_precede: NDArray[np.bool_],
-    map_tasks: Callable[..., Any] = map,
+    map_tasks: Callable[..., Any],
 ) -> list[NDArray[np.int16]]:
     """Replace a chain that has a hub after its effects. Its samples would count against most true facts."""
     ends = [np.argsort(chain[-1], kind="stable") for chain in chains]
@@ -156,13 +183,15 @@ def _restart_stuck_chains(
     return list(map_tasks(restart_chain, range(len(chains))))
 
 
-def _fit_bias_share(model: Model, positions: NDArray[np.int16]) -> Model:
+def _fit_bias_share(model: Model, positions: NDArray[np.int16], pool: Executor | None) -> Model:
     """Raise the model's bias share if many edges of the order `positions` are small beside their paths.
 
     Curved risks, and slopes that differ by site, leave many such edges. A linear model has few.
     """
     tolerant = model._replace(bias_share=_MAX_BIAS_SHARE)
-    edge_count, remaining_count = (int(_fit_graph(item, positions).sum()) for item in (model, tolerant))
+    edge_count, remaining_count = map_with_caller(
+        pool, lambda item: int(_fit_graph(item, positions).sum()), (model, tolerant)
+    )
     removed_share = (edge_count - remaining_count) / max(edge_count, _MIN_EDGE_COUNT)
     lower, upper = _REMOVED_SHARE_RANGE
     weight = min(max((removed_share - lower) / (upper - lower), 0.0), 1.0)
@@ -234,8 +263,8 @@ def _fit_graphs(
 
     def fit_samples() -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
         pilot, model = correct_model(summary, positions[-1], pool)
-        graphs = (pool.map if pool else map)(partial(_fit_graph, model), _select_samples(positions))
-        is_parent = np.array(list(graphs))
+        graphs = map_with_caller(pool, partial(_fit_graph, model), _select_samples(positions))
+        is_parent = np.array(graphs)
         for derived, inputs in summary.inputs.items():
             is_parent[:, derived] = np.isin(np.arange(len(pilot)), list(inputs))
         return pilot, is_parent
@@ -251,19 +280,32 @@ def _find_consensus(
     must_precede: NDArray[np.bool_],
 ) -> list[int]:
     """Return the order that agrees with most of the sampled edges."""
-    # [a, b]: the votes for a before b, less those against.
-    votes = is_parent.sum(axis=0).T + must_precede * is_parent.size
-    votes = votes - votes.T
-    order: list[int] = np.lexsort((_rank_variables(summary), positions.sum(axis=0))).tolist()
-    for variable in order * _SWEEP_COUNT:
-        previous = order.index(variable)
-        order.remove(variable)
-        gains = np.append(0, np.cumsum(votes[order, variable]))
-        order.insert(previous if gains[previous] == gains.max() else int(gains.argmax()), variable)
+    size = len(must_precede)
+    samples, effects, causes = np.unravel_index(np.flatnonzero(is_parent), is_parent.shape)
+    # [effect, cause]: the samples with each directed edge, and those with only that direction.
+    counts, single_counts = (
+        np.bincount(effects * size + causes, weights, size * size).astype(np.int64).reshape(size, size)
+        for weights in (None, ~is_parent[samples, causes, effects])
+    )
+    # [a, b]: the votes for b before a, less those against.
+    votes = counts + must_precede.T * is_parent.size
+    order = _apply_votes(votes - votes.T, np.lexsort((_rank_variables(summary), positions.sum(axis=0))))
     is_earlier = np.argsort(order, kind="stable")[:, None] > np.argsort(order, kind="stable")
-    is_edge = (is_parent | is_parent.transpose(0, 2, 1)).mean(axis=0) > 0.5
+    is_edge = 2 * (counts + single_counts.T) > len(is_parent)
     order = advance_mediators(summary, order, is_edge & is_earlier, must_precede)
     return advance_derived_variables(summary, order, must_precede)
+
+
+def _apply_votes(votes: Indices, order: Indices) -> list[int]:
+    """Move each variable a to where the sum of `votes[a, b]` over the earlier b is highest."""
+    gains = np.zeros(len(order), np.int64)
+    for variable in order.tolist() * _SWEEP_COUNT:
+        is_other = order != variable
+        previous, others = is_other.argmin(), order[is_other]
+        votes[variable].take(others).cumsum(out=gains[1:])
+        if gains[previous] < gains[best := gains.argmax()]:
+            order = np.insert(others, best, variable)
+    return list(order.tolist())
 
 
 def advance_derived_variables(

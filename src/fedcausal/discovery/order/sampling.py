@@ -18,8 +18,9 @@ from fedcausal.discovery.order.search import create_model, fit_order, move_varia
 from fedcausal.discovery.order.stepwise import PARENT, Fits, Model, copy_fit, create_fits, pad_model
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.numerics.compilation import borrow_arrays, compile_kernel, compile_subroutine
-from fedcausal.numerics.matrices import invert_covariance
+from fedcausal.numerics.matrices import compute_whitening
 from fedcausal.numerics.randomness import mix_key
+from fedcausal.numerics.simd import prefetch_memory
 from fedcausal.protocol.tester import Correlations
 
 # A pair's squared threshold is the sum of the squares of: this partial correlation, this many standard
@@ -55,7 +56,8 @@ def create_pairwise_model(correlations: Correlations) -> Model:
     model = create_model(correlations)
     variances = np.where(correlations.errors < np.inf, correlations.errors, 1.0) ** 2
     # Conditioning amplifies the error of a feature that the others predict well.
-    inflations = invert_covariance(model.matrix).diagonal() * correlations.matrix.diagonal()
+    whitening = compute_whitening(model.matrix)
+    inflations = np.cumsum(whitening * whitening, axis=0)[-1] * correlations.matrix.diagonal()
     gains = np.sqrt(inflations.clip(1, _MAX_VARIANCE_INFLATION))
     penalties = _MIN_EFFECT**2 + _THRESHOLD_Z**2 * variances * np.outer(gains, gains)
     return pad_model(model._replace(penalties=penalties, bias_share=_BIAS_SHARE, is_pairwise=True))
@@ -110,6 +112,8 @@ def _run_sweeps(
             changes[position] = 0.0
             for feature in range(first, starts[variable + 1]):
                 for other in range(size):
+                    # Each swap reads one row's entry, and would otherwise wait for memory.
+                    prefetch_memory(fits.pair_costs, (other, feature))
                     if fits.roles[feature, other] == PARENT or fits.roles[other, feature] == PARENT:
                         barrier += _BARRIER_SHARE
                 copy_fit(fits, feature, size + feature - first, True)

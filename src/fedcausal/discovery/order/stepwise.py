@@ -83,6 +83,8 @@ def create_fits(model: Model) -> Fits:
     size, length = model.matrix.shape
     row_count, width = size + np.diff(model.starts).max() + 1, min(size, _MAX_PARENT_COUNT)
     flag_words = np.zeros(-(-length // 8), np.uint64)
+    covariances, variances, pair_costs = allocate_aligned((3, row_count, length), np.float64)
+    covariances[:size], variances[:size, :size] = model.matrix, model.matrix.diagonal()
     return Fits(
         counts=np.zeros(row_count, np.int64),
         costs=np.zeros(row_count),
@@ -90,10 +92,10 @@ def create_fits(model: Model) -> Fits:
         slopes=np.empty((row_count, width)),
         # With the row as the second axis, the memory of the unused parents is contiguous and stays unmapped.
         precisions=np.empty((width, row_count, width)),
-        covariances=_pad_rows(np.resize(model.matrix, (row_count, length)), length),
-        variances=_pad_rows(np.broadcast_to(model.matrix.diagonal(), (row_count, size)), length),
+        covariances=covariances,
+        variances=variances,
         roles=np.zeros((row_count, length), np.int8),
-        pair_costs=allocate_aligned((row_count, length), np.float64),
+        pair_costs=pair_costs,
         weights=np.empty(width),
         update=allocate_aligned((length,), np.float64),
         flags=flag_words.view(np.bool_)[:length],

@@ -4,10 +4,11 @@ A regression's value is about the number of statuses that it could change.
 """
 
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.plan import plan_regressions
@@ -15,8 +16,15 @@ from fedcausal.discovery.skeleton.product_screen import select_screened_products
 from fedcausal.discovery.skeleton.reversals import are_outcomes, needs_reversal
 from fedcausal.discovery.skeleton.term_budget import compute_term_budget, select_regressions
 from fedcausal.independence.family import parameters
+from fedcausal.independence.family.columns import NO_REGRESSION, TestTable
 from fedcausal.independence.family.design import Regression
-from fedcausal.independence.family.verdicts import Pair, Test, TestKey, compute_notable_effect
+from fedcausal.independence.family.verdicts import (
+    Pair,
+    Test,
+    TestKey,
+    compute_notable_effects,
+)
+from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
@@ -28,13 +36,19 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     """Return the regressions given the parents, and those given other sets, each in causal order."""
     children = [variable for variable in evidence.order if variable not in evidence.summary.inputs]
     products = {} if is_repair else select_screened_products(evidence)
+    candidates = _select_candidates(evidence)
     regressions = {
         item: value
         for y in children
-        for item, value in _plan_parent_tests(evidence, y, is_repair, products.get(y, set())).items()
+        for item, value in _plan_parent_tests(
+            evidence, y, candidates[y], is_repair, products.get(y, set())
+        ).items()
     }
+    challenged = defaultdict[int, list[int]](list)
+    for x, y in _sort_pairs(evidence, evidence.open_challenges if is_repair else ()):
+        challenged[y].append(x)
     challenges = {
-        item: value for y in children if is_repair for item, value in _plan_challenges(evidence, y).items()
+        item: value for y in children for item, value in _plan_challenges(evidence, y, challenged[y]).items()
     }
     challenges |= _plan_reversals(evidence, is_repair)
     selected = select_regressions(
@@ -45,29 +59,18 @@ def plan_round(evidence: Evidence, is_repair: bool) -> tuple[list[Regression], l
     ]
 
 
+def _sort_pairs(evidence: Evidence, pairs: Iterable[Pair]) -> list[Pair]:
+    """Return those of `pairs` whose variables are in causal order, in the order of `evidence.tests`."""
+    return sorted(filter(evidence.tests.__contains__, pairs), key=evidence.tests.find_row)
+
+
 def _plan_parent_tests(
-    evidence: Evidence, y: int, is_repair: bool, products: Set[Pair]
+    evidence: Evidence, y: int, candidates: list[int], is_repair: bool, products: Set[Pair]
 ) -> dict[Regression, float]:
-    """Test the parents of `y`, and the earlier variables that are most likely to be further ones."""
+    """Test the parents of `y`, and its `candidates`."""
     summary, parents = evidence.summary, evidence.parents[y]
-    rivals = set().union(*map(summary.list_block_rivals, parents))
-    ranks = {
-        x: _rank_candidate(
-            summary,
-            evidence.tests[x, y],
-            x in rivals or evidence.orders.edge_shares[x, y] > parameters.MIN_PLAUSIBLE_SHARE,
-        )
-        for x in evidence.order[: evidence.order.index(y)]
-        if x not in parents and summary.observed_shares[y, x]
-    }
-    for x in np.flatnonzero(evidence.edge_probabilities[:, y] > parameters.CANDIDATE_PROBABILITY).tolist():
-        if x in ranks:
-            ranks[x] = max(
-                ranks[x], parameters.CANDIDATE_Z + 10 * min(evidence.edge_probabilities[x, y], 0.2)
-            )
-    candidates = sorted((x for x in ranks if ranks[x] > parameters.CANDIDATE_Z), key=lambda x: -ranks[x])
     tested = [x for x in sorted(parents) if not evidence.knowledge.is_required[x, y]]
-    tests = {x: evidence.tests[x, y] for x in tested + candidates[: parameters.MAX_CANDIDATE_COUNT]}
+    tests = {x: evidence.tests[x, y] for x in tested + candidates}
     tests |= {x: evidence.tests[x, y] for pair in sorted(products) for x in pair if x not in parents}
     if is_repair:
         tests = {x: test for x, test in tests.items() if not _is_settled(evidence, test)}
@@ -97,36 +100,54 @@ def _rate_parent_test(test: Test) -> float:
     return threshold / max(abs(test.effect), threshold)
 
 
-def _rank_candidate(summary: Summary, test: Test, is_plausible: bool) -> float:
-    """Return the z-score of `test`, raised where a moment test may miss a notable effect."""
-    if test.key.regression is not None:
-        return (
-            0.0
-            if test.verdict == Verdict.INDEPENDENT
-            and test.upper < compute_notable_effect(summary, *test.key.pair)
-            else abs(test.effect) / test.error
-        )
-    if is_plausible or summary.has_shapes(test.key.x):
-        return parameters.DEPENDENT_Z
-    notable_effect = compute_notable_effect(summary, *test.key.pair)
-    is_biased = test.lack_of_fit > parameters.CANDIDATE_BIAS_SHARE * notable_effect
-    if (
-        test.verdict == Verdict.INDEPENDENT
-        and test.upper < parameters.CANDIDATE_SHARE * notable_effect
-        and not is_biased
-    ):
-        return 0.0
-    hidden_z = min(
-        (abs(test.effect) + parameters.BIAS_SHARE * test.lack_of_fit) / test.error, parameters.INDEPENDENT_Z
+def _select_candidates(evidence: Evidence) -> dict[int, list[int]]:
+    """Return by variable the earlier ones that are most likely to be further parents, the likeliest first."""
+    summary, order = evidence.summary, np.array(evidence.order)
+    y, x = (order[positions] for positions in np.tril_indices(len(order), -1))
+    is_parent, is_rival = np.zeros((2, len(order), len(order)), np.bool_)
+    for child, parents in evidence.parents.items():
+        is_parent[child, list(parents)] = True
+        is_rival[child, list(set().union(*map(summary.list_block_rivals, parents)))] = True
+    is_plausible = is_rival[y, x] | (evidence.orders.edge_shares[x, y] > parameters.MIN_PLAUSIBLE_SHARE)
+    ranks = _rank_candidates(summary, evidence.tests.table, is_plausible)
+    probabilities = evidence.edge_probabilities[x, y]
+    raised = np.maximum(ranks, parameters.CANDIDATE_Z + 10 * np.minimum(probabilities, 0.2))
+    ranks = np.where(probabilities > parameters.CANDIDATE_PROBABILITY, raised, ranks)
+    is_eligible = ~is_parent[y, x] & (summary.observed_shares[y, x] != 0)
+    rows = np.flatnonzero(is_eligible & (ranks > parameters.CANDIDATE_Z))
+    rows = rows[np.argsort(-ranks[rows], kind="stable")]
+    candidates: dict[int, list[int]] = {child: [] for child in evidence.order}
+    for candidate, child in zip(x[rows].tolist(), y[rows].tolist(), strict=True):
+        candidates[child].append(candidate)
+    return {child: items[: parameters.MAX_CANDIDATE_COUNT] for child, items in candidates.items()}
+
+
+def _rank_candidates(summary: Summary, table: TestTable, is_plausible: NDArray[np.bool_]) -> Floats:
+    """Return the z-score of each test, raised where a moment test may miss a notable effect."""
+    tests, notable_effects = table.columns, compute_notable_effects(summary, table.columns.x, table.columns.y)
+    z_scores, uppers = tests.effects / tests.errors, tests.uppers
+    is_independent = tests.verdicts == Verdict.INDEPENDENT
+    has_shapes = np.array(list(map(summary.has_shapes, range(len(summary.bases)))))
+    is_biased = tests.misfits > parameters.CANDIDATE_BIAS_SHARE * notable_effects
+    hidden_z_scores = np.minimum(
+        (tests.effects + parameters.BIAS_SHARE * tests.misfits) / tests.errors, parameters.INDEPENDENT_Z
     )
-    return max(abs(test.effect) / test.error, hidden_z * is_biased)
+    return np.select(
+        [
+            table.fields["regression"] != NO_REGRESSION,
+            is_plausible | has_shapes[tests.x],
+            is_independent & (uppers < parameters.CANDIDATE_SHARE * notable_effects) & ~is_biased,
+        ],
+        [np.where(is_independent & (uppers < notable_effects), 0.0, z_scores), parameters.DEPENDENT_Z, 0.0],
+        np.maximum(z_scores, hidden_z_scores * is_biased),
+    )
 
 
-def _plan_challenges(evidence: Evidence, y: int) -> dict[Regression, float]:
+def _plan_challenges(evidence: Evidence, y: int, challenged: list[int]) -> dict[Regression, float]:
     """Repeat in a family the moment tests of other sets that their lack of fit leaves open."""
     tests_by_members, values = defaultdict[frozenset[int], dict[int, Test]](dict), {}
-    for x in evidence.order[: evidence.order.index(y)]:
-        challenges = evidence.open_challenges.get((x, y), [])
+    for x in challenged:
+        challenges = evidence.open_challenges[x, y]
         for test in challenges[: parameters.MAX_CHALLENGE_COUNT]:
             # Moments cannot test a flag given its inputs, but a family can.
             is_flag = evidence.summary.is_binary(x) and x in evidence.summary.inputs
@@ -148,14 +169,14 @@ def _plan_reversals(evidence: Evidence, is_repair: bool) -> dict[Regression, flo
     a parent of another, because the second must have the right parents.
     """
     summary, values = evidence.summary, dict[Regression, float]()
-    for (x, y), test in evidence.tests.items():
-        is_open = (
-            test.verdict in (Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
-            and evidence.neighbourhoods.is_linked[x, y]
-        )
-        if not is_repair:
-            is_open = x in evidence.parents[y] and are_outcomes(summary, x, y)
-        if is_open and not evidence.knowledge.is_required[x, y] and needs_reversal(summary, test):
+    if is_repair:
+        tests = evidence.tests.select_verdicts(Verdict.DEPENDENT, Verdict.INCONCLUSIVE)
+        pairs = [pair for pair in tests if evidence.neighbourhoods.is_linked[pair]]
+    else:
+        pairs = [(x, y) for y, own in evidence.parents.items() for x in own if are_outcomes(summary, x, y)]
+    for x, y in _sort_pairs(evidence, pairs):
+        test = evidence.tests[x, y]
+        if not evidence.knowledge.is_required[x, y] and needs_reversal(summary, test):
             # A rate that lacks a cause of its own depends on the censoring.
             given = test.key.given | evidence.parents[x] if are_outcomes(summary, x, y) else test.key.given
             reverse = test._replace(key=TestKey(y, x, given), positions=(0, 0))

@@ -7,6 +7,8 @@ from typing import Any, TypeVar, cast
 
 import numpy as np
 
+from fedcausal.runtime.background_task import check_cancellation
+
 # A full cache keeps its entries, because a search reads them in the order in which its plan wrote them.
 _MAX_BYTE_COUNT = 512 << 20
 # Of a key, its set of variables, and its slot in the dictionary.
@@ -21,6 +23,8 @@ class ResultCache:
         self._byte_count = 0
 
     def store_value(self, key: Hashable, value: Any) -> None:
+        # Long loops in Python compute a result every few microseconds.
+        check_cancellation()
         parts = value if isinstance(value, tuple) else (value,)
         byte_count = sum(
             item.nbytes if isinstance(item, np.ndarray) else sys.getsizeof(item) for item in parts
