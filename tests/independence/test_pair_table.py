@@ -60,7 +60,7 @@ def test_replacement_leaves_the_original_and_keeps_a_reversed_key(table, expecte
 
 
 def test_stacked_sets_are_sorted_and_padded(table, expected):
-    rows = table.table.select_rows(np.array([7, 2, 7])).stack_sets().tolist()
+    rows = table.table.select_rows(np.array([7, 2, 7])).stack_sets(2 * np.arange(len(ORDER))).tolist()
     for row, index in zip(rows, (7, 2, 7), strict=True):
-        members = sorted(expected[PAIRS[index]].key.given)
+        members = sorted(2 * item for item in expected[PAIRS[index]].key.given)
         assert row == members + [NO_VARIABLE] * (len(row) - len(members))

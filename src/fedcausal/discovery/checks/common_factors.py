@@ -25,17 +25,17 @@ def check_common_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     sizes = np.abs(matrix[np.ix_(starts[:-1], starts[:-1])])
     is_close = sizes > _MIN_CORRELATION
     is_close[list(summary.inputs)] = is_close[:, list(summary.inputs)] = False
-    columns = evidence.test_columns
+    columns, close_sets = evidence.test_columns, [set(np.flatnonzero(item).tolist()) for item in is_close.T]
     for (x, y), test in evidence.tests.select_tests(is_close[columns.x, columns.y]).items():
         if test.verdict == Verdict.INDEPENDENT:
-            members = [item for item in sorted(test.key.given) if is_close[item, x] and is_close[item, y]]
+            members = sorted(test.key.given & close_sets[x] & close_sets[y])
             members.sort(key=lambda item: -sizes[item, x] * sizes[item, y])
             for a, b in combinations(members[:_MAX_MEMBER_COUNT], 2):
+                if not (is_linked[a, x] and is_linked[a, y] and is_linked[b, x] and is_linked[b, y]):
+                    continue
                 # The other members are further effects of the factor, or causes.
                 sets = {test.key.given - {a, b}, test.key.given.difference(members)}
-                if is_linked[np.ix_((a, b), (x, y))].all() and any(
-                    _fits_factor(summary, (x, y, a, b), given) for given in sets
-                ):
+                if any(_fits_factor(summary, (x, y, a, b), given) for given in sets):
                     yield Finding((x, y), UnresolvedReason.FACTOR, (test.key,), a)
                     break
 

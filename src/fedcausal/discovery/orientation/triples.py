@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.discovery.order.sampling import compute_precedence_shares, measure_collider_shares
+from fedcausal.discovery.order.sampling import measure_collider_shares
 from fedcausal.discovery.orientation.facts import Facts, compute_null_likelihoods, find_input_proxies
 from fedcausal.discovery.orientation.pruning import prune_separators
 from fedcausal.discovery.sets import Sets, count_members, create_singletons, find_members
@@ -110,8 +110,13 @@ def _propose_separators(
     The first candidate comes from the likely causes of the later end, so it does not depend on the set that
     the skeleton happened to try first. The second is that set, which hidden confounders can make necessary.
     """
-    is_earlier = compute_precedence_shares(positions) > 0.5
-    parents = pack_words(adjacencies.is_edge & is_earlier.T)[np.where(is_earlier[x, y], y, x)]
+
+    def find_earlier(first: Indices, second: Indices) -> NDArray[np.bool_]:
+        return measure_collider_shares(positions, np.column_stack((first, second, first))) > 0.5
+
+    is_parent, (children, neighbours) = adjacencies.is_edge.copy(), np.nonzero(adjacencies.is_edge)
+    is_parent[children, neighbours] = find_earlier(neighbours, children)
+    parents = pack_words(is_parent)[np.where(find_earlier(x, y), y, x)]
     own = adjacencies.separations.sets[x, y]
     candidates = np.array(
         [

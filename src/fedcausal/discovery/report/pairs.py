@@ -34,11 +34,16 @@ class PairReporter:
     def list_edges(self) -> dict[Pair, tuple[Edge, TestKey | None]]:
         """Return each edge with circles, and the key of its deciding test if that test could be run."""
         pairs = self.skeleton.list_pairs("adjacent", "unresolved")
-        edges = {}
+        keys = {pair: self._select_doubtful_key(pair) for pair in pairs if pair in self.skeleton.findings}
+        doubtful_tests, edges = (
+            dict(zip(keys, self._evidence.tester.run_tests(list(keys.values())), strict=True)),
+            {},
+        )
         for pair, support in zip(pairs, measure_support(self._evidence, pairs), strict=True):
             key = self.name_key(self.skeleton.tests[pair].key)
             is_tested = self._evidence.summary.observed_shares[pair] > 0
-            edges[self._convert_pair(pair)] = self._create_edge(pair, support), key if is_tested else None
+            edge = self._create_edge(pair, support, doubtful_tests.get(pair))
+            edges[self._convert_pair(pair)] = edge, key if is_tested else None
         return edges
 
     def list_separations(self) -> tuple[Separation, ...]:
@@ -99,18 +104,20 @@ class PairReporter:
         x, y = self._indices[pair[0]], self._indices[pair[1]]
         return (x, y) if x < y else (y, x)
 
-    def _create_edge(self, pair: Pair, support: Support) -> Edge:
+    def _select_doubtful_key(self, pair: Pair) -> verdicts.TestKey:
+        # A finding can rest on the tests of other pairs.
+        own_keys = (key for key in self.skeleton.findings[pair][0].tests if {*key.pair} == {*pair})
+        return next(own_keys, self.skeleton.tests[pair].key)
+
+    def _create_edge(self, pair: Pair, support: Support, test: verdicts.Test | None) -> Edge:
+        """`test` is that of `_select_doubtful_key`, for an unresolved pair."""
         findings = self.skeleton.findings.get(pair)
         reason, doubtful_key, grade = "", None, None
         total, undecided = support.total, support.undecided
-        if findings:
+        if findings and test:
             total, undecided = calibrate_support(self._evidence, pair, support, findings)
-            finding = findings[0]
-            # A finding can rest on the tests of other pairs.
-            own_keys = (key for key in finding.tests if {*key.pair} == {*pair})
-            [test] = self._evidence.tester.run_tests([next(own_keys, self.skeleton.tests[pair].key)])
             test = self.skeleton.tests[pair] if test.key == self.skeleton.tests[pair].key else test
-            reason = describe_finding(finding, test, self._names, self._evidence)
+            reason = describe_finding(findings[0], test, self._names, self._evidence)
             doubtful_key, grade = self.name_key(test.key), self._grade_pair(pair, support)
         return Edge(
             source=self._names[min(pair)],

@@ -122,7 +122,14 @@ class OmittedTerms:
         )
 
     def widen_tests(self, tests: list[Test]) -> list[Test]:
-        return self.widen_table(stack_tests(tests)).list_tests() if tests and self._terms else tests
+        rows = [
+            row
+            for row, (x, y, given, _) in enumerate(test.key for test in tests)
+            if (self._own_rows[x] or self._own_rows[y]) and len(self._list_omitted_rows(given, NO_REGRESSION))
+        ]
+        widened = self.widen_table(stack_tests([tests[row] for row in rows])).list_tests() if rows else []
+        changes = dict(zip(rows, widened, strict=True))
+        return [changes.get(row, test) for row, test in enumerate(tests)]
 
     def widen_table(self, table: TestTable) -> TestTable:
         """Add the predicted bias to each test, which loses a verdict that the bias could have caused."""

@@ -95,13 +95,13 @@ class TestTable:
             indices
         ]
 
-    def stack_sets(self) -> NDArray[np.int16]:
-        """Return [test, member]: each set in ascending order, padded with NO_VARIABLE."""
+    def stack_sets(self, variables: Indices) -> NDArray[np.int16]:
+        """Return each set as a row of `TestBatch.z`, in which member i is `variables[i]`. Those ascend."""
         sets, indices = self.index_sets()
         sizes = np.fromiter(map(len, sets), np.int64)
         members = np.full((len(sizes), sizes.max(initial=0)), NO_VARIABLE, np.int16)
         is_member = np.arange(members.shape[1]) < sizes[:, None]
-        members[is_member] = np.fromiter(chain.from_iterable(map(sorted, sets)), np.int64)
+        members[is_member] = variables[np.fromiter(chain.from_iterable(map(sorted, sets)), np.int64)]
         return members.take(indices, axis=0)
 
     def _create_test(self, row: Any) -> Test:
