@@ -228,16 +228,53 @@ def test_temporary_offset_at_one_site_gives_no_edge(offset):
     assert "false" not in find_errors(case, search_case(case, (80_000,) * 8).graph)
 
 
+def create_varying_slopes(rng, site_index, row_count):
+    """Return a cause and three effects, whose slopes differ between the sites."""
+    cause = rng.normal(size=row_count)
+    return {"cause": cause} | {name: add_noise(rng, (0.3, 0.6)[site_index % 2] * cause) for name in EFFECTS}
+
+
 @pytest.mark.parametrize(("effect_site_count", "expected"), [(1, "unresolved"), (8, "adjacent")])
 def test_weak_effect_needs_several_sites_where_slopes_differ(effect_site_count, expected):
     """Only the sites with the effect have the power to see it. The other edges have differing slopes."""
 
     def generate_columns(rng, row_count, site_index):
-        cause, x = rng.normal(size=(2, row_count))
-        columns = {name: add_noise(rng, (0.2, 0.6)[site_index % 2] * cause) for name in EFFECTS}
+        x = rng.normal(size=row_count)
         y = add_noise(rng, 0.03 * x * (site_index < effect_site_count))
-        return columns | {"cause": cause, "x": x, "y": y}
+        return {"x": x, "y": y} | create_varying_slopes(rng, site_index, row_count)
 
     row_counts = (150_000,) * effect_site_count + (6000,) * (8 - effect_site_count)
 
     assert find_edge(search_case(Case(generate_columns, FORK), row_counts).graph, "x", "y").status == expected
+
+
+def test_set_without_the_mismeasured_mediator_separates_a_pair():
+    """Given its parent `mediator`, `y` depends on `x` at two sites. Given `source`, it does at none."""
+
+    def generate_columns(rng, row_count, site_index):
+        source = rng.normal(size=row_count)
+        mediator = add_noise(rng, 0.8 * source)
+        columns = {"source": source, "x": add_noise(rng, 0.8 * source), "y": add_noise(rng, 0.8 * mediator)}
+        columns["mediator"] = mediator + 0.7 * rng.normal(size=row_count) * (site_index < 2)
+        return columns | create_varying_slopes(rng, site_index, row_count)
+
+    case = Case(generate_columns, f"{FORK} source>x source>mediator mediator>y")
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("source",), ("x", "mediator"), ("y",))))
+
+    graph = search_case(case, (60_000,) * 8, settings=settings).graph
+
+    assert find_errors(case, graph) == {"unresolved": ["source-y (no edge)"]}
+
+
+def test_set_that_cancels_the_mean_of_differing_slopes_separates_no_edge():
+    """Without `mediator`, the two paths from `x` to `y` cancel on average, but at no site."""
+
+    def generate_columns(rng, row_count, site_index):
+        x = rng.normal(size=row_count)
+        mediator = add_noise(rng, 0.5 * x)
+        y = add_noise(rng, (0.15, 0.35)[site_index % 2] * x - 0.5 * mediator)
+        return {"x": x, "mediator": mediator, "y": y} | create_varying_slopes(rng, site_index, row_count)
+
+    case = Case(generate_columns, f"{FORK} x>mediator mediator>y x>y")
+
+    assert "missed" not in find_errors(case, search_case(case, (60_000,) * 8).graph)
