@@ -10,10 +10,11 @@ import pytest
 
 from fedcausal.api.site_messages import LEDGER_PATH
 from fedcausal.protocol.encoding import decode_arrays
-from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MomentQuery
+from fedcausal.protocol.queries import SUMMARY_QUERIES, CountQuery, MomentQuery, ProfileQuery
 from fedcausal.queries import executor
 from fedcausal.queries.family.kind import FamilyKind
 from fedcausal.queries.moment.kind import MomentKind
+from fedcausal.queries.profile.kind import ProfileKind
 from fedcausal.site.publication import computation
 from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
 from fedcausal.site.storage.answer_store import AnswerStore
@@ -91,6 +92,7 @@ def test_delay_of_the_summaries_covers_an_unusual_record(network, coordinator, m
         computation, "draw_delay", lambda *values: durations.append(values[0] / values[1]) or 0.0
     )
     assert MomentKind().bound_extra_duration(MomentQuery()) > 0
+    assert ProfileKind().bound_extra_duration(ProfileQuery()) > 0
     monkeypatch.setattr(MomentKind, "bound_extra_duration", lambda self, query: 1000.0)
     network.create_site().start()
     coordinator.request_answers(SCREENING_QUERIES)

@@ -8,11 +8,19 @@ from typing import Any, NamedTuple
 
 import numba
 import numpy as np
+from llvmlite import ir
+from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import CohortTable, Column
 from fedcausal.numerics.columns import convert_address, list_addresses
-from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine, compile_subroutine
+from fedcausal.numerics.compilation import (
+    compile_kernel,
+    compile_shared_subroutine,
+    compile_subroutine,
+    count_bits,
+)
+from fedcausal.numerics.simd import broadcast_value
 
 # A column has one *item* of `bit_width` bits for each row, from `address` on. A discrete item is the level
 # code minus `code_offset`. A continuous item is a float32 if it has 32 bits, and otherwise an index among the
@@ -160,6 +168,47 @@ def get_byte_items(layout: Any, scratch: NDArray[np.uint8]) -> NDArray[np.uint8]
         return numba.carray(convert_address(layout.address), len(scratch), np.uint8)
     decode_levels(layout, scratch)
     return scratch
+
+
+@compile_subroutine
+def count_set_items(layout: Any, row_count: int) -> int:
+    """Return the number of rows whose item is 1, in a column with items of 1 bit."""
+    words, count = numba.carray(convert_address(layout.address), (row_count + 63) // 64, np.uint64), 0
+    for index in range(len(words)):
+        count += count_bits(words[index])
+    return count
+
+
+@intrinsic
+def _gather_bits(typing_context: Any, source_address: Any, mask: Any, target_address: Any) -> Any:
+    """Store 64 bits, of which bit i says whether byte i of the source has a bit of `mask`."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        bytes_type, word_type = ir.VectorType(ir.IntType(8), 64), ir.IntType(64)
+        values = builder.load(builder.inttoptr(arguments[0], bytes_type.as_pointer()), align=1)
+        masked = builder.and_(values, broadcast_value(builder, arguments[1], 64))
+        bits = builder.bitcast(builder.icmp_unsigned("!=", masked, ir.Constant(bytes_type, None)), word_type)
+        builder.store(bits, builder.inttoptr(arguments[2], word_type.as_pointer()), align=1)
+
+    return numba.void(numba.int64, numba.uint8, numba.int64), generate_code
+
+
+@compile_subroutine
+def find_set_items(layout: Any, bitmap: NDArray[np.uint64]) -> None:
+    """Set the bits of the rows whose item is 1, in a column with items of 1 bit. `bitmap` must just fit."""
+    word_count, target = len(bitmap), np.int64(bitmap.ctypes.data)
+    words, output = (
+        numba.carray(convert_address(layout.address), word_count, np.uint64),
+        bitmap.view(np.uint8),
+    )
+    for plane_index in range(8):
+        start = plane_index * word_count
+        for index in range(0, word_count - 7, 8):
+            _gather_bits(layout.address + 8 * index, np.uint8(1 << plane_index), target + start + index)
+        for index in range(word_count & ~7, word_count):
+            # The product has the lowest bit of each byte in its highest byte.
+            lowest_bits = words[index] >> np.uint64(plane_index) & np.uint64(_BYTE_ONES)
+            output[start + index] = lowest_bits * np.uint64(0x0102040810204080) >> np.uint64(56)
 
 
 @compile_shared_subroutine

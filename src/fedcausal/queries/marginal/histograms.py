@@ -12,7 +12,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.packed import MAX_VALUE_COUNT
+from fedcausal.ingest.packed import MAX_VALUE_COUNT, count_set_items
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
 from fedcausal.numerics.compilation import compile_subroutine, count_bits
 from fedcausal.numerics.kernels import compile_cached
@@ -293,6 +293,11 @@ def _count_codes(
     # A counter gets at most an eighth of a block's rows, and the remainder.
     scratch, counters = allocate_scratch(row_count), np.empty((MAX_VALUE_COUNT, _COUNTER_COUNT), np.uint16)
     for variable in range(len(layouts)):
+        if layouts[variable].bit_width == 1:
+            code, set_count = layouts[variable].code_offset, count_set_items(layouts[variable], row_count)
+            counts[variable, code] += row_count - set_count
+            counts[variable, (code + 1) % 256] += set_count
+            continue
         items = index_codes(layouts[variable], grids[variable], scratch)
         if is_binary[variable] and _count_flags(items, counts[variable]):
             continue

@@ -2,14 +2,12 @@
 
 import math
 from collections.abc import Iterator, Sequence
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.packed import PackedBlock
 from fedcausal.ingest.table import MISSING_CODE, CohortTable
-from fedcausal.numerics.compilation import borrow_arrays, compile_kernel
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.numerics.products import add_gram, count_gram_sums, limit_row_count, list_gram_indices
 from fedcausal.numerics.simd import REGISTER_LANE_COUNT
 from fedcausal.numerics.tiles import (
@@ -26,15 +24,9 @@ from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.moment import runs
 from fedcausal.queries.moment.norm_bound import NORM_BIN_COUNT, NormBound, count_squared_norms
 from fedcausal.queries.moment.pair_counts import count_pairs
-from fedcausal.queries.moment.run_plan import choose_skipped_codes, pack_totals, plan_runs
+from fedcausal.queries.moment.run_plan import pack_totals, plan_runs
 from fedcausal.queries.passes import sum_over_blocks
-from fedcausal.queries.sparse_codes import (
-    NO_CODE,
-    VARIABLE_BYTES,
-    SparseCodes,
-    allocate_sparse_codes,
-    fill_sparse_codes,
-)
+from fedcausal.queries.sparse_codes import SparseReader, sum_squared_norms
 
 # Above any squared norm. It is added to that of a record with a feature that is too large for `runs`.
 _LARGE_FEATURE_FLAG = 2**48
@@ -53,7 +45,7 @@ class FeatureReader:
         self._missing_codes = np.array(
             [grid.cell_count if grid else MISSING_CODE for grid in grids], np.uint16
         )
-        self._block_bytes = self._encoder.working_bytes + VARIABLE_BYTES * len(used)
+        self._reader = SparseReader(self._encoder, table.block_count)
         self._tables = tables = [feature_maps[index].table for index in used]
         self.feature_count = 1 + sum(map(len, tables))
         code_count = max((table.shape[1] for table in tables), default=1)
@@ -67,14 +59,11 @@ class FeatureReader:
 
         def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
             counts = np.zeros(NORM_BIN_COUNT, np.int64)
-            for block, sparse in self._iterate_blocks(block_indices, skipped_codes):
-                counts += count_squared_norms(
-                    _sum_squared_norms(sparse, block.row_count, self._squared_norms)
-                )
+            for block, sparse in self._reader.iterate_blocks(block_indices):
+                counts += count_squared_norms(sum_squared_norms(sparse, block.row_count, self._squared_norms))
             return counts
 
-        skipped_codes = choose_skipped_codes(self._sample)
-        return sum_over_blocks(self._table, count_blocks, thread_count, self._block_bytes)
+        return sum_over_blocks(self._table, count_blocks, thread_count, self._reader.working_bytes)
 
     def compute_sums(
         self, bound: NormBound, thread_count: int
@@ -84,8 +73,7 @@ class FeatureReader:
         They are the Gram matrix of the scaled records, and the number of records that have each pair of
         the variables with features.
         """
-        skipped_codes = choose_skipped_codes(self._sample)
-        plan = plan_runs(self._tables, self._sample) if self._sample.size else None
+        plan = plan_runs(self._tables, self._reader.sample) if self._reader.sample.size else None
         lookups = build_lookups(self._tables, range(len(self._tables)), 1)
         max_magnitude = max(int(np.abs(table).max(initial=FEATURE_UNIT)) for table in self._tables)
         max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
@@ -100,11 +88,11 @@ class FeatureReader:
             tile, pair_counts = allocate_tile(self.feature_count), np.zeros(pair_count, np.int64)
             sums = np.zeros(count_gram_sums(self.feature_count), np.int64)
             workspace = runs.allocate_workspace(plan.program) if plan else None
-            for block, sparse in self._iterate_blocks(block_indices, skipped_codes):
+            for block, sparse in self._reader.iterate_blocks(block_indices):
                 count_pairs(sparse, block.row_count, self._missing_codes, pair_counts)
                 norms, dense_block = np.zeros(block.row_count, np.int64), block
                 if needs_norms:
-                    norms = _sum_squared_norms(sparse, block.row_count, flagged_norms)
+                    norms = sum_squared_norms(sparse, block.row_count, flagged_norms)
                 if plan:
                     # The features of a scaled record are no lookups, so it needs the dense kernel.
                     rows = np.flatnonzero(norms > bound.threshold).astype(np.uint16)
@@ -117,49 +105,9 @@ class FeatureReader:
                 gram += pack_totals(plan, workspace)
             return np.append(gram, pair_counts)
 
-        thread_bytes = self._block_bytes + 20 * self.feature_count * (self.feature_count + 512)
+        thread_bytes = self._reader.working_bytes + 20 * self.feature_count * (self.feature_count + 512)
         sums = sum_over_blocks(self._table, sum_blocks, thread_count, thread_bytes)
         return sums[:-pair_count], sums[-pair_count:]
-
-    @cached_property
-    def _sample(self) -> NDArray[np.uint16]:
-        """Return the codes of the first records. They affect the time of a pass, and never its sums.
-
-        Any block of a population can be empty, and a failure would show that without noise.
-        """
-        for block in map(self._encoder.read_block, range(self._table.block_count)):
-            if block.row_count:
-                rows = np.arange(min(block.row_count, runs.CHUNK_ROW_COUNT // 2), dtype=np.uint16)
-                return self._encoder.encode_values(block.select_rows(rows))
-        return np.empty((len(self._tables), 0), np.uint16)
-
-    def _iterate_blocks(
-        self, block_indices: Iterator[int], skipped_codes: NDArray[np.uint16]
-    ) -> Iterator[tuple[PackedBlock, SparseCodes]]:
-        """Yield each block that has a row, with its codes. The next block overwrites them."""
-        sparse = allocate_sparse_codes(skipped_codes)
-        for block in map(self._encoder.read_block, block_indices):
-            if block.row_count:
-                fill_sparse_codes(block, self._encoder.grids, sparse)
-                yield block, sparse
-
-
-@compile_kernel
-def _sum_squared_norms(
-    sparse: SparseCodes, row_count: int, squared_norms: NDArray[np.int64]
-) -> NDArray[np.int64]:
-    """Return each record's sum of `squared_norms[variable, code]`, plus that of the intercept."""
-    sparse, squared_norms = borrow_arrays((sparse, squared_norms))
-    sums, common_sum = np.zeros(row_count, np.int64), FEATURE_UNIT**2
-    for variable in range(len(squared_norms)):
-        lookup, skipped_code = squared_norms[variable], sparse.skipped_codes[variable]
-        common_norm = 0 if skipped_code == NO_CODE else lookup[skipped_code]
-        common_sum += common_norm
-        for entry in range(sparse.starts[variable, 0], sparse.starts[variable, -1]):
-            sums[sparse.rows[entry]] += lookup[sparse.codes[entry]] - common_norm
-    for row in range(row_count):
-        sums[row] += common_sum
-    return sums
 
 
 @compile_kernel

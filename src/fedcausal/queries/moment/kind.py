@@ -14,9 +14,7 @@ from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_r
 from fedcausal.queries.features import MAX_BASIS_SIZE, NO_MASK, OBSERVED_MASK
 from fedcausal.queries.kind import Computation, SummaryKind, list_variables
 from fedcausal.queries.moment.noisy_gram import compute_moment_answer
-
-# In seconds. A record with an unusual code in each of 300 variables takes under a third of this.
-_UNUSUAL_RECORD_DURATION = 5e-5
+from fedcausal.queries.sparse_codes import UNUSUAL_RECORD_DURATION
 
 
 class MomentKind(SummaryKind[MomentQuery]):
@@ -30,7 +28,7 @@ class MomentKind(SummaryKind[MomentQuery]):
 
     def bound_extra_duration(self, query: MomentQuery) -> float:
         """The passes skip each variable's most frequent code."""
-        return _UNUSUAL_RECORD_DURATION
+        return UNUSUAL_RECORD_DURATION
 
     def compute_answers(
         self, computation: Computation[MomentQuery], queries: Sequence[MomentQuery]

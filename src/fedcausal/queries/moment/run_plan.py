@@ -22,12 +22,10 @@ from fedcausal.queries.moment.runs import (
     RunProgram,
     Workspace,
 )
-from fedcausal.queries.sparse_codes import NO_CODE
+from fedcausal.queries.sparse_codes import NO_CODE, choose_skipped_codes
 
 Integers = NDArray[np.int64]
 
-# Skipping a rarer code saves little, and the differences from it would enlarge the sums.
-_MIN_SKIPPED_SHARE = 0.2
 # With more padding in the runs of half a chunk, a whole one is faster although it exceeds the cache.
 _MAX_PADDING_SHARE = 0.4
 # In multiply-adds of the dense kernel: adding a feature to a run, and sorting and copying a variable's value.
@@ -40,22 +38,13 @@ class RunPlan(NamedTuple):
     columns: NDArray[np.intp]
 
 
-def choose_skipped_codes(sample: NDArray[np.uint16]) -> NDArray[np.uint16]:
-    """Return the most frequent code of each row of `sample`, or NO_CODE if that is not frequent."""
-    sample = sample[:, : CHUNK_ROW_COUNT // 2]
-    histograms = (np.bincount(codes, minlength=1) for codes in sample)
-    min_count = _MIN_SKIPPED_SHARE * sample.shape[1]
-    return np.array([item.argmax() if item.max() > min_count else NO_CODE for item in histograms], np.uint16)
-
-
 def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -> RunPlan | None:
-    """Return None if the dense kernel is faster on records like `sample`, which must not be empty.
+    """Return None if the dense kernel is faster on records like `sample`, which has up to half a chunk.
 
     The kernel's codes must skip `choose_skipped_codes(sample)`, and it must omit each record that has a
     feature beyond MAX_MAGNITUDE.
     """
     tables = [table.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE) for table in tables]
-    sample = sample[:, : CHUNK_ROW_COUNT // 2]
     histograms = [np.bincount(codes) for codes in sample]
     run_counts = [-(-counts // RUN_LENGTH) for counts in histograms]
     skipped_codes = choose_skipped_codes(sample).tolist()

@@ -14,6 +14,7 @@ from fedcausal.queries.kind import Computation, SummaryKind
 from fedcausal.queries.moment.copies import count_copies
 from fedcausal.queries.profile.answer import FREQUENCY_COUNTS, MAX_OWNER_COUNT
 from fedcausal.queries.profile.release import compute_profile_answer
+from fedcausal.queries.sparse_codes import UNUSUAL_RECORD_DURATION
 
 # Keeps the int64 arithmetic of `decode_profiles` from overflowing.
 _MAX_COEFFICIENT = 2.0**44
@@ -27,6 +28,10 @@ class ProfileKind(SummaryKind[ProfileQuery]):
         "A record's features are scaled to a norm bound that comes from the marginals, and enter one bin of "
         "each profile. See queries/profile/release.py."
     )
+
+    def bound_extra_duration(self, query: ProfileQuery) -> float:
+        """The pass skips each variable's most frequent code."""
+        return UNUSUAL_RECORD_DURATION
 
     def compute_answers(
         self, computation: Computation[ProfileQuery], queries: Sequence[ProfileQuery]

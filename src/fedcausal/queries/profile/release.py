@@ -1,6 +1,6 @@
 """Computes a cohort's profiles: for each owner and bin, the noisy sum of every variable's first feature.
 
-Sensitivity. A record has one integer vector f of features, and `_add_block` scales it, by its own values
+Sensitivity. A record has one integer vector f of features, and `_sum_bins` scales it, by its own values
 alone and rounding toward 0, so that its squared norm with the count's `FEATURE_UNIT` is at most
 `squared_bound`. It is added to one bin of each owner that the record has, with the count in place of the
 owner's own feature. So the sums change by at most sqrt(owner_count * squared_bound). The owners, their bins,
@@ -25,13 +25,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.ingest.table import MISSING_CODE, Column
-from fedcausal.numerics.compilation import compile_kernel
+from fedcausal.numerics.compilation import borrow_arrays, compile_kernel
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.group_gate import apply_group_gate
 from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
+from fedcausal.queries.moment.pair_counts import count_pairs
 from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.queries.profile.answer import (
     BIN_COUNT,
@@ -41,6 +42,7 @@ from fedcausal.queries.profile.answer import (
     Floats,
     get_cosine_basis,
 )
+from fedcausal.queries.sparse_codes import NO_CODE, SparseCodes, SparseReader, sum_squared_norms
 from fedcausal.queries.summed_features import SummedFeatures
 
 Integers = NDArray[np.int64]
@@ -180,42 +182,72 @@ def _sum_bins(
     lookups = np.zeros((len(maps), max(item.table.shape[1] for item in maps)), np.int16)
     for lookup, item, scale in zip(lookups, maps, scales, strict=True):
         lookup[: item.table.shape[1]] = np.rint(item.table[0] * scale)
-    owner_names = [variables[column].name for column in own_columns]
+    reader, squared_norms = SparseReader(encoder, table.block_count), np.square(lookups.astype(np.int64))
+    # The row after an owner's bins takes the records that lack it.
+    shape, pair_count = (len(own_columns), BIN_COUNT + 1, len(maps)), math.comb(len(maps) + 1, 2)
 
     def sum_blocks(block_indices: Iterator[int]) -> Integers:
-        # The row after an owner's bins holds the record counts.
-        sums = np.zeros((len(owner_names), BIN_COUNT + 1, len(maps)), np.int64)
-        for block_index in block_indices:
-            bins = np.array(list(map(_find_bins, table.read_block(block_index, owner_names), ranges)))
-            _add_block(
-                encoder.encode_block(block_index),
-                missing_codes,
-                lookups,
-                bins,
-                own_columns,
-                squared_bound,
-                sums,
+        sums, pair_counts = np.zeros(shape, np.int64), np.zeros(pair_count, np.int64)
+        for block, sparse in reader.iterate_blocks(block_indices):
+            count_pairs(sparse, block.row_count, missing_codes, pair_counts)
+            bins = np.array(list(map(_find_bins, map(block.unpack_column, own_columns), ranges)))
+            norms = sum_squared_norms(sparse, block.row_count, squared_norms)
+            rows = np.flatnonzero(norms > squared_bound).astype(np.uint16)
+            codes, factors = (
+                encoder.encode_values(block.select_rows(rows)),
+                np.sqrt(squared_bound / norms[rows]),
             )
-        return sums
+            _add_scaled_records(codes, lookups, bins.take(rows, axis=1), own_columns, factors, sums)
+            bins[:, rows] = BIN_COUNT
+            _add_records(sparse, lookups, bins, own_columns, sums)
+        return np.append(sums, pair_counts)
 
-    sums = sum_over_blocks(table, sum_blocks, thread_count, encoder.working_bytes)
-    return np.ascontiguousarray(sums[:, :BIN_COUNT]), sums[:, BIN_COUNT]
+    totals = sum_over_blocks(table, sum_blocks, thread_count, reader.working_bytes)
+    first, second = (choose.outer(own_columns, np.arange(len(maps))) for choose in (np.maximum, np.minimum))
+    sums, pair_counts = totals[:-pair_count].reshape(shape), totals[-pair_count:]
+    return np.ascontiguousarray(sums[:, :BIN_COUNT]), pair_counts[first * (first + 1) // 2 + second]
 
 
-def _find_bins(values: Column, edges: Floats) -> NDArray[np.int16]:
-    """Return -1 for a missing value."""
+def _find_bins(values: Column, edges: Floats) -> NDArray[np.uint8]:
+    """Return BIN_COUNT for a missing value."""
     positions = (values.astype(np.float64) - edges[0]) * (BIN_COUNT / (edges[1] - edges[0]))
-    return np.nan_to_num(positions.clip(0, BIN_COUNT - 1), nan=-1).astype(np.int16)
+    return np.fmin(positions.clip(0, BIN_COUNT - 1), BIN_COUNT).astype(np.uint8)
 
 
 @compile_kernel
-def _add_block(
-    codes: NDArray[np.uint16],
-    missing_codes: NDArray[np.uint16],
+def _add_records(
+    sparse: SparseCodes,
     lookups: NDArray[np.int16],
-    bins: NDArray[np.int16],
+    bins: NDArray[np.uint8],
     own_columns: NDArray[np.intp],
-    squared_bound: int,
+    sums: Integers,
+) -> None:
+    """Add the features of each skipped code for all records, and each entry's difference from them."""
+    sparse, lookups, bins = borrow_arrays((sparse, lookups, bins))
+    for owner in range(len(bins)):
+        own_bins, counts = bins[owner], np.zeros(BIN_COUNT + 1, np.int64)
+        differences = np.zeros(BIN_COUNT + 1, np.int64)
+        for row in range(len(own_bins)):
+            counts[own_bins[row]] += 1
+        for variable in range(len(lookups)):
+            lookup, skipped_code = lookups[variable], sparse.skipped_codes[variable]
+            baseline = FEATURE_UNIT
+            if variable != own_columns[owner]:
+                baseline = 0 if skipped_code == NO_CODE else lookup[skipped_code]
+                for entry in range(sparse.starts[variable, 0], sparse.starts[variable, -1]):
+                    differences[own_bins[sparse.rows[entry]]] += lookup[sparse.codes[entry]] - baseline
+            for index in range(BIN_COUNT + 1):
+                sums[owner, index, variable] += counts[index] * baseline + differences[index]
+                differences[index] = 0
+
+
+@compile_kernel
+def _add_scaled_records(
+    codes: NDArray[np.uint16],
+    lookups: NDArray[np.int16],
+    bins: NDArray[np.uint8],
+    own_columns: NDArray[np.intp],
+    factors: Floats,
     sums: Integers,
 ) -> None:
     variable_count = len(codes)
@@ -226,23 +258,12 @@ def _add_block(
             own_codes, lookup = codes[variable, start : start + row_count], lookups[variable]
             for row in range(row_count):
                 tile[row, variable] = lookup[own_codes[row]]
-            for owner in range(len(bins)):
-                own_bins, count = bins[owner, start : start + row_count], 0
-                for row in range(row_count):
-                    count += (own_codes[row] != missing_codes[variable]) & (own_bins[row] >= 0)
-                sums[owner, BIN_COUNT, variable] += count
         for row in range(row_count):
-            values, squared_norm, weight = tile[row], FEATURE_UNIT * FEATURE_UNIT, FEATURE_UNIT
+            values, factor = tile[row], factors[start + row]
             for variable in range(variable_count):
-                squared_norm += np.int64(values[variable]) * values[variable]
-            if squared_norm > squared_bound:
-                factor = np.sqrt(squared_bound / squared_norm)
-                weight = int(FEATURE_UNIT * factor)
-                for variable in range(variable_count):
-                    values[variable] = np.int16(values[variable] * factor)
+                values[variable] = np.int16(values[variable] * factor)
             for owner in range(len(bins)):
-                if bins[owner, start + row] >= 0:
-                    target = sums[owner, bins[owner, start + row]]
-                    for variable in range(variable_count):
-                        target[variable] += values[variable]
-                    target[own_columns[owner]] += weight - values[own_columns[owner]]
+                target = sums[owner, bins[owner, start + row]]
+                for variable in range(variable_count):
+                    target[variable] += values[variable]
+                target[own_columns[owner]] += int(FEATURE_UNIT * factor) - values[own_columns[owner]]
