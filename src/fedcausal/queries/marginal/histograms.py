@@ -21,7 +21,6 @@ from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.encoder import (
-    GROUP_BYTES,
     LOGARITHMIC_BIN_COUNT,
     LOGARITHMIC_EDGES,
     BlockEncoder,
@@ -241,13 +240,11 @@ def _count_values(
     def count_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
         counts = np.zeros((len(estimators), _BIN_COUNT), np.int64)
         for block_index in block_indices:
-            for group, block in encoder.read_groups(block_index):
-                _count_codes(
-                    block.layouts, block.row_count, encoder.grids[group], is_binary[group], counts[group]
-                )
+            block = encoder.read_block(block_index)
+            _count_codes(block.layouts, block.row_count, encoder.grids, is_binary, counts)
         return counts
 
-    return sum_over_blocks(table, count_blocks, thread_count, GROUP_BYTES)
+    return sum_over_blocks(table, count_blocks, thread_count, encoder.working_bytes)
 
 
 def _is_narrowest(grid: Grid) -> bool:
