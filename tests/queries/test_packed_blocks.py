@@ -6,7 +6,8 @@ import pytest
 from fedcausal.ingest.frozen.cohort import freeze_cohort, open_cohort
 from fedcausal.ingest.packed import read_packed_block
 from fedcausal.ingest.table import MISSING_CODE, MemoryTable
-from fedcausal.protocol.dictionary import Variable
+from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.protocol.encoding import encode_arrays
 from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.marginal.answer import Grid
@@ -15,6 +16,7 @@ from fedcausal.queries.moment.norm_bound import NormBound, count_squared_norms
 from fedcausal.queries.moment.run_plan import plan_runs
 from fedcausal.queries.selection import SelectedTable
 from fedcausal.queries.subgroups import SubgroupTable
+from tests.queries.replay import answer_summaries
 
 GRID = Grid(0.0, 2.0, 64, True)
 LEVELS = tuple(map(str, range(200)))
@@ -79,7 +81,7 @@ def test_codes_of_a_sample_of_subgroups_equal_those_of_the_decoded_columns(tmp_p
 
 
 def test_sums_of_stored_columns_equal_integer_arithmetic(tmp_path):
-    columns, rng = create_columns(65536 + 301), np.random.default_rng(1)
+    columns, rng = create_columns(65536 + 1301), np.random.default_rng(1)
     variables, grids = describe_columns(columns)
     encoder = BlockEncoder(MemoryTable(columns), variables, grids)
     codes = np.hstack([encoder.encode_block(index) for index in range(2)])
@@ -99,3 +101,23 @@ def test_sums_of_stored_columns_equal_integer_arithmetic(tmp_path):
     np.testing.assert_array_equal(reader.count_squared_norms(1), count_squared_norms(norms))
     np.testing.assert_array_equal(gram, (records @ records.T)[np.tril_indices(len(records))])
     np.testing.assert_array_equal(pair_counts, (is_present @ is_present.T)[np.tril_indices(len(codes))])
+
+
+def test_summaries_of_stored_columns_equal_those_of_decoded_ones(tmp_path):
+    columns, rng = create_columns(row_count := 65536 + 1301), np.random.default_rng(2)
+    columns["day"] = rng.integers(3650, size=row_count).astype(np.float32)
+    for name, codes in {
+        "mostly_1": [0, 1, 1, 1],
+        "mostly_missing": [0, 255, 255],
+        "rare": [0] * 60 + [1],
+    }.items():
+        columns[name] = rng.choice(np.array(codes, np.uint8), row_count)
+    dictionary = build_dictionary(describe_columns(columns)[0])
+
+    stored, decoded = (
+        answer_summaries(table, dictionary)
+        for table in (freeze_columns(tmp_path, columns), MemoryTable(columns))
+    )
+
+    assert len(stored["profiles"]["owners"])
+    assert list(map(encode_arrays, stored.values())) == list(map(encode_arrays, decoded.values()))

@@ -19,7 +19,7 @@ DEFAULT_THREAD_COUNT = 4
 _MAX_THREAD_COUNT = 12
 # Bounds the values in the blocks that are in progress. A value takes up to about 15 bytes meanwhile.
 _MAX_PENDING_VALUE_COUNT = 60_000_000
-# With 3 threads or more, the bound is this for each.
+# With 3 cores or more, the bound is this for each thread that has a core.
 _THREAD_VALUE_COUNT = 22_500_000
 # A block of text has fewer rows where a full one would exceed this.
 _MAX_BLOCK_BYTE_COUNT = 64 << 20
@@ -83,7 +83,9 @@ def map_in_order(
     function: Callable[[Item], Result], items: Iterable[Item], thread_count: int, column_count: int
 ) -> Iterator[Result]:
     """Each item takes the memory of a block with `column_count` columns."""
-    max_value_count = max(_MAX_PENDING_VALUE_COUNT, _THREAD_VALUE_COUNT * thread_count)
+    max_value_count = max(
+        _MAX_PENDING_VALUE_COUNT, _THREAD_VALUE_COUNT * min(thread_count, count_usable_cores())
+    )
     max_pending_count = max(1, max_value_count // (BLOCK_ROW_COUNT * max(1, column_count)))
     with ThreadPoolExecutor(thread_count) as executor:
         yield from map_bounded(executor, function, items, min(thread_count + 1, max_pending_count))
