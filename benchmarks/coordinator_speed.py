@@ -19,6 +19,7 @@ import msgspec
 
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
+from fedcausal.discovery.precomputation import precompute_next_stage
 from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.protocol import plans
@@ -79,7 +80,12 @@ def run_stages(sites: StoredSites, thread_count: int) -> list[str]:
     roster = plans.build_roster(sites.dictionary, members, plans.start_plan(sites.dictionary, members))
     for index in range(plans.PLAN_ROUND_COUNT):
         content = time_stage(f"round {index + 1}", derive_plan_round, roster, sites, cache=cache)
-        roster = sites.commit_round(roster, content)
+        sources, roster = roster, sites.commit_round(roster, content)
+        # A worker does this while the sites compute the round, so the total omits it.
+        start = time.perf_counter()
+        waiting = msgspec.structs.replace(roster, sites=sources.sites)
+        precompute_next_stage(cache.load_engine(waiting, sites, thread_count), SearchSettings())
+        lines.append(f"while the sites answer: {time.perf_counter() - start:.1f} s")
     time_stage("search", run_analysis, roster, (), SearchSettings(), sites, DecidedTests(), cache=cache)
     total, settings = sum(seconds), SearchSettings(thresholds=Thresholds(min_effect=0.01))
     del cache

@@ -81,6 +81,12 @@ def test_rows_are_completed_to_an_orthonormal_basis():
     assert not orthonormalize_rows(np.vstack([rows, rows.sum(axis=0)]))[2].any()
 
 
+def test_stack_is_orthonormalized_with_the_bits_of_each_matrix():
+    stack = np.random.default_rng(4).normal(size=(5, 3, 150))
+    stack[1, 2], stack[2, 0] = stack[1, 0], 0
+    assert np.array_equal(orthonormalize_rows(stack), list(map(orthonormalize_rows, stack)))
+
+
 def test_elementary_functions_equal_those_of_numpy():
     values, shares = np.linspace(-60, 60, 1001), np.linspace(1e-6, 1 - 1e-6, 1001)
     np.testing.assert_allclose(elementary.compute_exp(values), np.exp(values), rtol=1e-13)

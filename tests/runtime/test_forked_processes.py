@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 
+import numpy as np
 import pytest
 
 from fedcausal.runtime.forked_processes import ForkedMap
@@ -15,6 +16,21 @@ def test_children_compute_the_results_in_order():
     with ForkedMap(lambda item: (item, os.getpid()), range(20), 3) as computing:
         items, process_ids = zip(*computing.collect_results(), strict=True)
     assert items == tuple(range(20)) and os.getpid() not in process_ids
+
+
+def test_arrays_keep_their_values_and_layout():
+    def build_arrays(size):
+        matrix = np.arange(3 * size, dtype=np.float32).reshape(3, size)
+        return [np.ones(size, np.bool_), matrix, matrix.T, matrix[:, ::2], np.arange(size)]
+
+    with ForkedMap(build_arrays, [0, 1, 7, 100_001], 2) as computing:
+        results = computing.collect_results()
+
+    for size, arrays in zip([0, 1, 7, 100_001], results, strict=True):
+        for array, expected in zip(arrays, build_arrays(size), strict=True):
+            np.testing.assert_array_equal(array, expected, strict=True)
+            assert array.flags.writeable and array.flags.aligned
+        assert arrays[2].flags.f_contiguous
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

@@ -51,15 +51,17 @@ def compute_norm(values: ArrayLike, axis: int | None = None) -> Any:
 
 
 def orthonormalize_rows(rows: Matrix) -> Matrix:
-    """Apply Gram-Schmidt twice. A row that depends on the earlier ones becomes 0."""
-    result = np.zeros(rows.shape)
-    for index, row in enumerate(rows):
-        residual = row
-        for _ in range(2):
-            residual = residual - multiply(multiply(result[:index], residual), result[:index])
-        if (norm := compute_norm(residual)) > 1e-12 * compute_norm(row):
-            result[index] = residual / norm
-    return result
+    """Apply Gram-Schmidt twice to a matrix, or to each of a stack. A dependent row becomes 0."""
+    stack = _stack_matrix(_convert_array(rows))
+    result, min_norms = np.zeros(stack.shape), 1e-12 * compute_norm(stack, axis=2)
+    for index in range(stack.shape[1]):
+        residuals, earlier = stack[:, index].copy(), result[:, :index].copy()
+        for _ in range(2 if index else 0):
+            weights = _multiply_stacks(earlier, residuals[:, :, None].copy())
+            residuals -= _multiply_stacks(weights.reshape(len(stack), 1, index), earlier)[:, 0]
+        norms = compute_norm(residuals, axis=1)[:, None]
+        np.divide(residuals, norms, out=result[:, index], where=norms > min_norms[:, index, None])
+    return result.reshape(rows.shape)
 
 
 def complete_basis(rows: Matrix) -> Matrix:

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, wait
 from typing import TypeVar
 
+from fedcausal.runtime.forked_processes import ForkSafeThreadPool
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -56,6 +58,8 @@ def map_with_caller(
             results[index] = function(item)
 
     thread_count = min(len(pending), max_thread_count or len(pending))
+    if isinstance(pool, ForkSafeThreadPool):
+        thread_count = min(thread_count, pool.thread_count)
     futures = [pool.submit(compute_pending) for _ in range(thread_count - 1)]
     try:
         compute_pending()

@@ -12,9 +12,12 @@ import warnings
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import accumulate
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from typing import IO, Any, Generic, Self, TypeVar
+
+import numpy as np
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -22,6 +25,7 @@ ResultT = TypeVar("ResultT")
 # A waiting parent wakes up this often, so that a stall detector sees it run.
 _POLL_INTERVAL = 0.5
 _INDEX_BYTES = 4
+_ALIGNMENT = 64
 
 
 class ForkSafeThreadPool(ThreadPoolExecutor):
@@ -29,12 +33,12 @@ class ForkSafeThreadPool(ThreadPoolExecutor):
 
     def __init__(self, thread_count: int, name: str) -> None:
         super().__init__(thread_count, name)
-        self._process_id, self._arguments = os.getpid(), (thread_count, name)
+        self._process_id, self.thread_count, self._name = os.getpid(), thread_count, name
 
     def restart_threads(self) -> None:
         """Let a forked process use threads of its own."""
         if os.getpid() != self._process_id:
-            super().__init__(*self._arguments)
+            super().__init__(self.thread_count, self._name)
             self._process_id = os.getpid()
 
     def submit(self, function: Callable[..., ResultT], /, *arguments: Any, **options: Any) -> Future[ResultT]:
@@ -96,7 +100,7 @@ class ForkedMap(Generic[ItemT, ResultT]):
             # The last result of a killed child can be truncated.
             with suppress(EOFError, pickle.UnpicklingError):
                 while True:
-                    index, result = pickle.load(file)
+                    index, result = _read_value(file)
                     results[index] = result
         return [results[i] if i in results else self._function(item) for i, item in enumerate(self._items)]
 
@@ -123,8 +127,7 @@ class ForkedMap(Generic[ItemT, ResultT]):
             threading.Thread(target=_exit_with_parent, daemon=True).start()
             while encoded_index := os.read(index_descriptor, _INDEX_BYTES):
                 index = int.from_bytes(encoded_index)
-                pickle.dump((index, self._function(self._items[index])), result_file)
-                result_file.flush()
+                _write_value((index, self._function(self._items[index])), result_file)
         finally:
             # The interpreter's shutdown could wait for an inherited lock.
             os._exit(0)
@@ -144,6 +147,33 @@ class ForkedMap(Generic[ItemT, ResultT]):
             child.kill()
         for child in self._result_files:
             child.join()
+
+
+def _write_value(value: object, file: IO[bytes]) -> None:
+    """The contents of the value's arrays follow its pickle, each from a multiple of _ALIGNMENT."""
+    buffers: list[pickle.PickleBuffer] = []
+    encoded = pickle.dumps(value, 5, buffer_callback=buffers.append)
+    contents = [buffer.raw() for buffer in buffers]
+    pickle.dump((encoded, list(map(len, contents))), file)
+    for content in contents:
+        file.write(content)
+        file.write(bytes(-len(content) % _ALIGNMENT))
+    file.flush()
+
+
+def _read_value(file: IO[bytes]) -> Any:
+    """All arrays of a value share one allocation, for which NumPy requests huge pages if it is large.
+
+    Those take less time to fill, and to copy in a later fork.
+    """
+    encoded, sizes = pickle.load(file)
+    starts = list(accumulate((size + -size % _ALIGNMENT for size in sizes), initial=0))
+    memory = np.empty(starts[-1] + _ALIGNMENT, np.uint8)
+    memory = memory[-memory.ctypes.data % _ALIGNMENT :][: starts[-1]]
+    if file.readinto(memory) < len(memory):  # type: ignore[attr-defined]
+        raise EOFError
+    buffers = [memory[start : start + size].data for start, size in zip(starts, sizes, strict=False)]
+    return pickle.loads(encoded, buffers=buffers)
 
 
 def _exit_with_parent() -> None:

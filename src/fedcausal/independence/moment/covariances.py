@@ -81,7 +81,9 @@ def convert_gram(answer: Arrays, is_categorical: NDArray[np.bool_], min_record_c
     offsets, intercept = (signs < 1) * 1.0, np.zeros(1, np.int64)
 
     def sum_observed(rows: Indices) -> Floats:
-        return read_gram(rows, intercept) * offsets + read_gram(rows, mask_columns) * signs
+        sums, masked = read_gram(rows, intercept) * offsets, np.flatnonzero(signs)
+        sums[:, masked] += read_gram(rows, mask_columns[masked]) * signs[masked]
+        return sums
 
     own_counts = sum_observed(intercept)[0]
     pair_counts = np.tril(offsets[:, None] * own_counts + signs[:, None] * sum_observed(mask_columns), -1)

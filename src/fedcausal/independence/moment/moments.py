@@ -100,7 +100,7 @@ def build_moments(
     covariances = covariances.select_features(np.flatnonzero(is_used))
     shares = measure_subgroup_shares(dictionary.subgroups, marginals)
     pair_shares = measure_pair_shares(covariances, shares)
-    covariances = extend_subgroups(covariances, shares)
+    covariances = extend_subgroups(covariances, shares, pair_shares)
     owners, counts = covariances.owners, covariances.pair_counts
     inverse_counts = (counts > 0) / np.maximum(counts, 1)
     degrees = np.where(is_categorical[owners], 1, covariances.slots + 1)

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from typing import NamedTuple
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,24 +15,18 @@ from fedcausal.independence.parameters import (
     MIN_PROPOSED_EFFECT,
     NOTABLE_Z,
 )
+from fedcausal.numerics.compilation import borrow_arrays
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.numerics.matrices import multiply_matrices
 from fedcausal.protocol.tester import Correlations
+from fedcausal.runtime.bounded_map import map_with_caller
 
 # Bounds the time that a variable with many levels adds to the order search.
 _MAX_DIRECTION_COUNT = 64
 # Of all variables together. The pooled matrices take about 50 bytes for each pair of slots.
 _MAX_SLOT_COUNT = 4096
-# Bounds the projections in memory, of 8 bytes for each pair of slots.
-_PROJECTION_COUNT = 8
-
-
-class _Projection(NamedTuple):
-    """One stratum's correlations between the pooled features `features`, and their precisions."""
-
-    features: Indices
-    values: NDArray[np.float32]
-    precisions: NDArray[np.float32]
+# Of the pairs of pooled features that one task of a thread adds up over all strata.
+_TASK_PAIR_COUNT, _MAX_TASK_COUNT = 20_000, 16
 
 
 class CorrelationPool:
@@ -41,7 +35,7 @@ class CorrelationPool:
     def __init__(
         self, strata: Sequence[Moments], slot_counts: SlotCounts, pool: Executor | None = None
     ) -> None:
-        self._strata, self._map = strata, pool.map if pool else map
+        self._strata, self._pool = strata, pool
         counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
         is_curved = counts > slot_counts.primary
         selections = _select_slots(strata, counts, is_curved)
@@ -71,15 +65,14 @@ class CorrelationPool:
         owners = np.repeat(np.arange(len(directions)), np.diff(starts))
         sums = np.zeros((2, starts[-1], starts[-1]))
 
-        def project_stratum(moments: Moments) -> _Projection:
-            features = np.flatnonzero(moments.positions[owners] != ABSENT)
-            return _Projection(
-                features, *_project(moments, moments.positions[owners[features]], loadings[features])
-            )
+        def add_rows(bounds: tuple[int, int]) -> None:
+            for moments in self._strata:
+                _add_stratum(moments, owners, loadings, *bounds, sums)
 
-        for start in range(0, len(self._strata), _PROJECTION_COUNT):
-            for projection in self._map(project_stratum, self._strata[start : start + _PROJECTION_COUNT]):
-                _add_stratum(projection, sums)
+        # Only the lower triangle is summed, so the ranges have about equally many pairs.
+        task_count = min(len(owners) ** 2 // (2 * _TASK_PAIR_COUNT) + 1, _MAX_TASK_COUNT)
+        stops = (len(owners) * np.sqrt(np.arange(task_count + 1) / task_count)).astype(np.int64)
+        map_with_caller(self._pool, add_rows, pairwise(stops.tolist()))
         return Correlations(starts, *_divide_sums(sums, starts))
 
 
@@ -123,43 +116,42 @@ def _find_directions(rows: Floats, errors: Floats, own: slice) -> Floats:
 
 
 @compile_cached(error_model="numpy")
-def _project(
-    moments: Moments, positions: Indices, loadings: Floats
-) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
-    count, starts = len(positions), moments.starts
-    values, precisions = np.zeros((count, count), np.float32), np.zeros((count, count), np.float32)
-    # The stratum's features that each pooled feature is a weighted sum of.
-    sources, weights, stops, gains = [0][:0], [0.0][:0], np.zeros(count + 1, np.int64), np.zeros(count)
-    for i in range(count):
-        for feature in range(starts[positions[i]], starts[positions[i] + 1]):
+def _add_stratum(
+    moments: Moments, owners: Indices, loadings: Floats, start: int, stop: int, sums: Floats
+) -> None:
+    """Add each correlation of the pooled features `start` to `stop` with an earlier one, times its precision,
+    to `sums[0]`, and its precision to `sums[1]`. `owners` has the variable of each pooled feature.
+    """
+    moments, sums = borrow_arrays((moments, sums))
+    # The pooled features that the stratum has. Each is a weighted sum of the stratum's own features.
+    features, positions, gains = np.empty(stop, np.int64), np.empty(stop, np.int64), np.zeros(stop)
+    sources, weights, stops, count = [0][:0], [0.0][:0], np.zeros(stop + 1, np.int64), 0
+    for i in range(stop):
+        position = moments.positions[owners[i]]
+        if position == ABSENT:
+            continue
+        for feature in range(moments.starts[position], moments.starts[position + 1]):
             slot = moments.slots[feature]
             if slot < loadings.shape[1] and loadings[i, slot] != 0:
                 sources.append(feature)
                 weights.append(loadings[i, slot])
-                gains[i] += loadings[i, slot] ** 2 * moments.noise_gains[feature]
-        stops[i + 1] = len(sources)
+                gains[count] += loadings[i, slot] ** 2 * moments.noise_gains[feature]
+        features[count], positions[count], stops[count + 1] = i, position, len(sources)
+        count += 1
     for i in range(count):
-        for j in range(i):
+        for j in range(i if features[i] >= start and gains[i] else 0):
             inverse_count = np.float64(moments.inverse_counts[positions[i], positions[j]])
-            if inverse_count and gains[i] and gains[j]:
+            if inverse_count and gains[j]:
                 value = 0.0
                 for a in range(stops[i], stops[i + 1]):
                     for b in range(stops[j], stops[j + 1]):
                         value += weights[a] * weights[b] * moments.matrix[sources[a], sources[b]]
                 noise = moments.noise_deviation * inverse_count
                 if abs(value) < np.inf:
-                    values[i, j] = min(max(value, -1.0), 1.0)
-                    precisions[i, j] = 1 / (inverse_count + noise * noise * gains[i] * gains[j])
-    return values, precisions
-
-
-@compile_cached()
-def _add_stratum(projection: _Projection, sums: Floats) -> None:
-    features, values, precisions = projection
-    for i, row in enumerate(features):
-        for j in range(i):
-            sums[0, row, features[j]] += np.float64(precisions[i, j]) * values[i, j]
-            sums[1, row, features[j]] += precisions[i, j]
+                    precision = np.float32(1 / (inverse_count + noise * noise * gains[i] * gains[j]))
+                    correlation = np.float32(min(max(value, -1.0), 1.0))
+                    sums[0, features[i], features[j]] += np.float64(precision) * correlation
+                    sums[1, features[i], features[j]] += precision
 
 
 @compile_cached(error_model="numpy")

@@ -42,20 +42,19 @@ def measure_subgroup_shares(subgroups: Sequence[Subgroup], marginals: Sequence[M
 def measure_pair_shares(covariances: Covariances, shares: Floats) -> Floats:
     """Return the share of the records in both variables' subgroups, from how often both are observed."""
     is_partial, counts = shares < 1, covariances.pair_counts
-    own_counts = np.maximum(counts.diagonal(), 1)
-    overlaps = np.maximum(counts, 1) * max(covariances.record_count, 1) / np.outer(own_counts, own_counts)
-    pair_shares = np.outer(shares, shares) * np.where(np.outer(is_partial, is_partial), overlaps, 1)
+    cells, own_counts = np.ix_(is_partial, is_partial), np.maximum(counts.diagonal()[is_partial], 1)
+    pair_shares, record_count = np.outer(shares, shares), max(covariances.record_count, 1)
+    pair_shares[cells] *= np.maximum(counts[cells], 1) * record_count / np.outer(own_counts, own_counts)
     pair_shares = np.minimum(pair_shares, np.minimum.outer(shares, shares))
     np.fill_diagonal(pair_shares, shares)
     return pair_shares
 
 
-def extend_subgroups(covariances: Covariances, shares: Floats) -> Covariances:
+def extend_subgroups(covariances: Covariances, shares: Floats, pair_shares: Floats) -> Covariances:
     """Count the records outside a subgroup as observed, and scale the features to variance 1 over all."""
     if not (shares < 1).any():
         return covariances
     counts, owners = covariances.pair_counts, covariances.owners
-    pair_shares = measure_pair_shares(covariances, shares)
     factors = (pair_shares / np.sqrt(np.outer(shares, shares))).astype(np.float32)
     return covariances._replace(
         matrix=covariances.matrix * select_cells(factors, owners),
