@@ -42,7 +42,7 @@ class OmittedTerms:
         each plan.
         """
         self._summary, regressions = tester.summary, tester.regressions
-        self._get_term_effects = cache(tester.get_term_effects)
+        self._get_term_effects = tester.get_term_effects
         self._regressions, indices = regressions, set(regression_indices)
         # A table measures no term. The families of its child do.
         tabulated = {regressions[index].child for index in indices if regressions[index].is_table}

@@ -66,14 +66,14 @@ class _Regressions(NamedTuple):
     exposures: Floats
 
 
-def create_arena(variable_count: int, chunk: Chunk, feature_count: int, target_count: int) -> Arena:
-    """No elimination has more than `feature_count` features of Z, and `target_count` of its targets."""
-    middle, width = feature_count + ROW_ALIGNMENT, target_count + ROW_ALIGNMENT
-    # `_estimate_stratum`, the vectors, the matrices of `solve_regressions`, and the energies and exposures.
-    length = (
-        3 * variable_count + sum(chunk.z.shape) + 12 * (middle + width) + middle * (2 * middle + 3 * width)
-    )
-    return np.empty(length + 6 * middle * width + 32 * LINE_LENGTH, np.int64)
+def compute_arena_length(
+    variable_count: int, chunk: Chunk, feature_counts: Indices, target_counts: Indices
+) -> int:
+    """The arrays have for each elimination of `chunk` the most features of its Z, and of its targets."""
+    middles, widths = feature_counts + ROW_ALIGNMENT, target_counts + ROW_ALIGNMENT
+    # The vectors, the matrices of `solve_regressions`, and the energies and exposures.
+    lengths = 12 * (middles + widths) + middles * (2 * middles + 3 * widths) + 6 * chunk.z.shape[1] * widths
+    return int(lengths.max()) + 3 * variable_count + sum(chunk.z.shape) + 32 * LINE_LENGTH
 
 
 @compile_cached(error_model="numpy")
@@ -89,7 +89,8 @@ def estimate_cells(
 ) -> None:
     """A stratum that holds the variable `selector` takes its keys from `extended`.
 
-    `arena` is from `create_arena`. `bounds` has the start and stop of the strata, and then of the tests.
+    `compute_arena_length` has the length of `arena`. `bounds` has the start and stop of the strata, and then
+    of the tests.
     """
     slot_counts, chunk, extended, cells, arena = borrow_arrays((slot_counts, chunk, extended, cells, arena))
     for stratum in range(bounds[0], bounds[1]):
