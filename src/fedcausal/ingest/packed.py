@@ -32,6 +32,9 @@ LAYOUT_DTYPE = np.dtype(
     ]
 )
 MAX_VALUE_COUNT = 1 << 14
+# Reading this many columns at a time bounds the memory of a table that converts an export. With fewer, 8
+# threads spend much of their time passing the interpreter lock.
+GROUP_SIZE = 64
 
 _BYTE_ONES = 0x0101010101010101
 
@@ -79,7 +82,10 @@ def read_packed_block(table: CohortTable, block_index: int, variable_names: Sequ
     if hasattr(table, "read_packed_block"):
         block: PackedBlock = table.read_packed_block(block_index, variable_names)
         return block
-    return wrap_columns(table.read_block(block_index, variable_names))
+    groups = (
+        variable_names[start : start + GROUP_SIZE] for start in range(0, len(variable_names), GROUP_SIZE)
+    )
+    return wrap_columns([column for names in groups for column in table.read_block(block_index, names)])
 
 
 def read_transformed_block(

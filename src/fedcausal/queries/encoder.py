@@ -1,13 +1,19 @@
 """Converts blocks of records to integer codes."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numba
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.ingest.packed import MAX_VALUE_COUNT, PackedBlock, get_byte_items, read_packed_block
+from fedcausal.ingest.packed import (
+    GROUP_SIZE,
+    MAX_VALUE_COUNT,
+    PackedBlock,
+    get_byte_items,
+    read_packed_block,
+)
 from fedcausal.ingest.table import BLOCK_ROW_COUNT, CohortTable
 from fedcausal.numerics.columns import convert_address
 from fedcausal.numerics.compilation import compile_kernel, compile_shared_subroutine, compile_subroutine
@@ -19,10 +25,8 @@ LOGARITHMIC_BIN_COUNT = 256
 _POSITIVE_EDGES = np.ldexp(1.0, 2 * np.arange(129) - 127)
 LOGARITHMIC_EDGES = np.concatenate([-_POSITIVE_EDGES[:0:-1], [0.0], _POSITIVE_EDGES[1:]])
 
-# With fewer columns in a call, 8 threads spend much of their time passing the interpreter lock.
-_GROUP_SIZE = 64
 # The memory of one group's values, of a selection of them, and of the group before it.
-GROUP_BYTES = 12 * _GROUP_SIZE * BLOCK_ROW_COUNT
+GROUP_BYTES = 12 * GROUP_SIZE * BLOCK_ROW_COUNT
 # A cell count of 0 selects logarithmic bins.
 _GRID_DTYPE = np.dtype(
     [("center", "f4"), ("inverse_scale", "f4"), ("cell_count", "i4"), ("separates_zero", "?")]
@@ -58,20 +62,18 @@ class BlockEncoder:
         )
         # The memory of one block's codes, and of the block before it.
         self.working_bytes = 4 * BLOCK_ROW_COUNT * len(variables)
+        # The most memory of a result of `read_block`.
+        self.block_bytes = BLOCK_ROW_COUNT * sum(1 if variable.is_discrete else 4 for variable in variables)
 
     def read_block(self, block_index: int) -> PackedBlock:
         return read_packed_block(self._table, block_index, self._names)
 
-    def read_groups(self, block_index: int) -> Iterator[tuple[slice, PackedBlock]]:
-        """Yield some variables' indices and values at a time."""
-        for start in range(0, len(self._names), _GROUP_SIZE):
-            group = slice(start, start + _GROUP_SIZE)
-            yield group, read_packed_block(self._table, block_index, self._names[group])
-
     def encode_block(self, block_index: int) -> NDArray[np.uint16]:
         """Return one row of codes for each variable."""
         codes = np.empty((len(self._names), 0), np.uint16)
-        for group, block in self.read_groups(block_index):
+        for start in range(0, len(self._names), GROUP_SIZE):
+            group = slice(start, start + GROUP_SIZE)
+            block = read_packed_block(self._table, block_index, self._names[group])
             if not codes.size:
                 codes = np.empty((len(self._names), block.row_count), np.uint16)
             _encode_columns(block.layouts, self.grids[group], codes[group])

@@ -50,8 +50,8 @@ class SparseReader:
 
     def __init__(self, encoder: BlockEncoder, block_count: int) -> None:
         self._encoder, self._block_count = encoder, block_count
-        # The most memory that one thread takes.
-        self.working_bytes = encoder.working_bytes + 5 * BLOCK_ROW_COUNT * len(encoder.grids)
+        # One block, and an entry for each of its values.
+        self.working_bytes = encoder.block_bytes + 4 * BLOCK_ROW_COUNT * len(encoder.grids)
 
     @cached_property
     def sample(self) -> NDArray[np.uint16]:

@@ -244,7 +244,7 @@ def _count_values(
             _count_codes(block.layouts, block.row_count, encoder.grids, is_binary, counts)
         return counts
 
-    return sum_over_blocks(table, count_blocks, thread_count, encoder.working_bytes)
+    return sum_over_blocks(table, count_blocks, thread_count, 2 * encoder.block_bytes)
 
 
 def _is_narrowest(grid: Grid) -> bool:
