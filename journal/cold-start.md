@@ -45,3 +45,6 @@ The listed kernels take 83 CPU seconds on a Zen 5: 64 for the coordinator's and 
 
 So `site snapshot` compiles a site's later passes, and a replica's idle worker compiles the whole search when the replica starts. The warm-up process of `run` is gone.
 A first `verify` of a study of 40 variables took 23 s instead of 88 s, and a second one 4.3 and 4.6 s (one run each, on 32 cores with a load of 40).
+
+The first version tied the pool to the process that started it, and each process tried to start it once. On the full-size run, a short-lived fork of `verify` started it and took it along, and the first `verify` took 112 s.
+The pool now follows the process that imported the module, and a process tries again at each miss until it has started one itself.

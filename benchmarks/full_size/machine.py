@@ -109,7 +109,11 @@ def start_sites(study, work_directory, trial_directory, machine_index, price):
 
     def start_site(name):
         site = SiteDirectory(trial_directory / "sites" / name)
-        shutil.copytree(work_directory / "frozen" / name, site.path, copy_function=link_or_copy)
+        # The log position that the snapshot witnessed is that of an earlier trial's cluster.
+        ignore = shutil.ignore_patterns("*.position")
+        shutil.copytree(
+            work_directory / "frozen" / name, site.path, ignore=ignore, copy_function=link_or_copy
+        )
         approve_study(site.path, Approval(list_frozen_variables(site), BUDGETS[price]))
         with record_span(trial_directory, "summaries", name):
             process = start_process(trial_directory, name, CLI_MODULE, "site", "serve", site.path)

@@ -17,13 +17,14 @@ from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.web.report import render_report
 from testbed.coordinator_cluster import wait_until
 
+FIRST_CALL = 'compile_listed_kernel(read_kernel_list("fedcausal.queries.features:compute_scores")[0])'
 # It calls one quick kernel of a site, and loads the slowest one once its standard input has a line.
-SCRIPT = """
+SCRIPT = f"""
 import sys
 from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
 from fedcausal.queries.family.kernel import add_block
 
-compile_listed_kernel(read_kernel_list("fedcausal.queries.features:compute_scores")[0])
+{FIRST_CALL}
 print(flush=True)
 sys.stdin.readline()
 for kernel in read_kernel_list("fedcausal.queries.family.kernel:add_block"):
@@ -33,11 +34,11 @@ print(len(add_block.stats.cache_hits), len(add_block.stats.cache_misses))
 
 
 @contextmanager
-def start_script(cache_directory):
+def start_script(cache_directory, script=SCRIPT):
     """Yield the process once it has called its first kernel."""
     environment = os.environ | {"NUMBA_CACHE_DIR": str(cache_directory)}
     options = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "env": environment}
-    with subprocess.Popen([sys.executable, "-P", "-c", SCRIPT], **options) as process:
+    with subprocess.Popen([sys.executable, "-P", "-c", script], **options) as process:
         try:
             assert process.stdout.readline() == "\n"
             yield process
@@ -83,6 +84,14 @@ def test_cache_miss_starts_one_compiler_of_its_group_that_ends_with_its_parent(t
                 assert list_children(second) == []
         wait_until(lambda: has_exited(compiler), timeout=100)
     assert not (directory / "checksum").exists()
+
+
+def test_compiler_outlives_the_fork_that_started_it(tmp_path):
+    script = SCRIPT.replace(
+        FIRST_CALL, f"import os\nif not os.fork():\n    {FIRST_CALL}\n    os._exit(0)\nos.wait()"
+    )
+    with start_script(tmp_path, script):
+        wait_until(lambda: list(tmp_path.glob("kernel.add_block*/*/*/checksum")), timeout=600)
 
 
 def test_search_uses_the_listed_signatures():

@@ -8,6 +8,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,12 +23,15 @@ _SITE_PREFIXES = ("fedcausal.ingest.", "fedcausal.privacy.", "fedcausal.queries.
 _SHARED_PREFIX = "fedcausal.numerics."
 # The slowest kernel takes about a tenth of the whole time.
 _MAX_PROCESS_COUNT = 12
+_POLL_INTERVAL = 0.05
+# A short-lived fork can be the first to miss the cache, so the compiler follows the importing process.
+_PROGRAM_ID = os.getpid()
 # The groups for which this process starts no further compiler.
 _started_groups: set[str] = set()
 
 
 def start_precompilation(kernel_name: str) -> None:
-    """If `kernel_name` is listed, compile its group in a process that ends no later than this one.
+    """If `kernel_name` is listed, compile its group in a process that ends with this program.
 
     The processes that share a cache run one compiler for each group. If it fails, each kernel is compiled at
     its first call.
@@ -40,15 +44,14 @@ def start_precompilation(kernel_name: str) -> None:
         or not read_kernel_list(kernel_name)
     ):
         return
-    _started_groups.add(group)
     if (directory := create_entry_directory(Path(__file__), group, "compiler", "")) is None:
         return
     # OSError means that another compiler has the lock, or that the machine is out of processes.
     with suppress(OSError), (directory / "lock").open("ab") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, group],
-            stdin=subprocess.PIPE,
+            [sys.executable, "-P", "-m", __name__, group, str(_PROGRAM_ID)],
+            stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             pass_fds=[lock_file.fileno()],
@@ -56,7 +59,8 @@ def start_precompilation(kernel_name: str) -> None:
             # A pause of this process's group must not leave the compiler holding the kernels' locks.
             start_new_session=True,
         )
-        threading.Thread(target=_reap_process, args=(process,), daemon=True).start()
+        _started_groups.add(group)
+        threading.Thread(target=process.wait, daemon=True).start()
 
 
 def disable_precompilation() -> None:
@@ -68,18 +72,15 @@ def _find_group(kernel_name: str) -> str:
     return "site" if kernel_name.startswith(_SITE_PREFIXES) else "coordinator"
 
 
-def _reap_process(process: "subprocess.Popen[bytes]") -> None:
-    with process:
-        process.wait()
-
-
-def _exit_with_parent() -> None:
-    os.read(sys.stdin.fileno(), 1)
+def _exit_with_process(process_id: int) -> None:
+    with suppress(OSError):
+        while True:
+            os.kill(process_id, 0)
+            time.sleep(_POLL_INTERVAL)
     os._exit(0)
 
 
 def _compile_group(group: str) -> None:
-    threading.Thread(target=_exit_with_parent, daemon=True).start()
     kernels = [kernel for kernel in read_kernel_list("fedcausal.") if _find_group(kernel.name) == group]
     # The forked processes share the cost of numba's initialization, which the quickest kernel causes.
     compile_listed_kernel(kernels.pop())
@@ -90,6 +91,7 @@ def _compile_group(group: str) -> None:
 
 
 if __name__ == "__main__":
+    threading.Thread(target=_exit_with_process, args=(int(sys.argv[2]),), daemon=True).start()
     # The compiler holds its group's lock, so its own cache misses start no further one.
     _compile_group(sys.argv[1])
     os._exit(0)
