@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, wait
+from contextlib import contextmanager
 from typing import TypeVar
 
 from fedcausal.runtime.forked_processes import ForkSafeThreadPool
@@ -25,6 +26,16 @@ def map_bounded(
             yield pending.popleft().result()
     while pending:
         yield pending.popleft().result()
+
+
+@contextmanager
+def run_side_tasks(pool: Executor | None, tasks: Iterable[Callable[[], object]]) -> Iterator[None]:
+    """Start `tasks`, which only fill caches, and wait for them at the exit. Without `pool`, none runs."""
+    futures = list(map(pool.submit, tasks)) if pool else []
+    try:
+        yield
+    finally:
+        wait(futures)
 
 
 def map_on_few_threads(

@@ -1,7 +1,7 @@
 """Reduces sampled causal orders to one order for the plan, and to the graphs that compete with it."""
 
-from collections.abc import Callable, Sequence
-from concurrent.futures import Executor, Future, wait
+from collections.abc import Callable
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any
@@ -33,7 +33,7 @@ from fedcausal.independence.moment.covariances import Indices
 from fedcausal.independence.moment.result_cache import cache_results
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.numerics.randomness import draw_keys
-from fedcausal.runtime.bounded_map import map_with_caller
+from fedcausal.runtime.bounded_map import map_with_caller, run_side_tasks
 
 # The number of samples whose parents are fitted.
 _GRAPH_COUNT = 48
@@ -93,45 +93,17 @@ class Orders:
         return [frozenset(np.flatnonzero(row).tolist()) - {x, y} for row in self.is_parent[samples, children]]
 
 
-def find_orders(
-    summary: Summary,
-    knowledge: IndexedKnowledge,
-    pool: Executor | None = None,
-    side_tasks: Sequence[Callable[[], object]] = (),
-) -> Orders:
-    """Sample one graph, correct the input for the cliques in it, and sample the orders.
-
-    The first chain leaves the other threads idle, so `side_tasks` run beside it.
-    """
+def find_orders(summary: Summary, knowledge: IndexedKnowledge, pool: Executor | None = None) -> Orders:
+    """Sample one graph, correct the input for the cliques in it, and sample the orders."""
     must_precede = find_precedence(summary, knowledge)
     key = find_orders, np.packbits(must_precede).tobytes()
-    futures: list[Future[object]] = []
-
-    def start_task(task: Callable[[], object]) -> None:
-        futures.extend([pool.submit(task)] if pool else [])
-
-    try:
-        for task in side_tasks:
-            start_task(task)
-        orders: Orders = summary.results.get_value(
-            key, lambda: _sample_orders(summary, must_precede, pool, start_task)
-        )
-    finally:
-        wait(futures)
+    orders: Orders = summary.results.get_value(key, partial(_sample_orders, summary, must_precede, pool))
     return orders
 
 
-def _sample_orders(
-    summary: Summary,
-    must_precede: NDArray[np.bool_],
-    pool: Executor | None,
-    start_task: Callable[[Callable[[], object]], None],
-) -> Orders:
-    ranks, map_tasks, model = (
-        _rank_variables(summary),
-        partial(map_with_caller, pool),
-        _get_plain_model(summary),
-    )
+def _sample_orders(summary: Summary, must_precede: NDArray[np.bool_], pool: Executor | None) -> Orders:
+    model, ranks = _get_plain_model(summary), _rank_variables(summary)
+    map_tasks = partial(map_with_caller, pool)
     pilot = _run_chain(model, must_precede, ranks, _CHAIN_COUNT, PILOT_CHAIN)[-1]
     is_parent, model = correct_model(summary, pilot, pool)
     must_precede = add_joint_causes(summary, is_parent, must_precede)
@@ -139,9 +111,9 @@ def _sample_orders(
     positions = np.vstack(_restart_stuck_chains(model, chains, must_precede, map_tasks))
     first = _find_consensus(summary, positions, _fit_graphs(summary, positions, pool)[1], must_precede)
     # This caches the joint causes, which do not depend on the consensus.
-    start_task(partial(build_orders, summary, positions, first))
-    # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
-    refined = continue_chain(model, np.array(first), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
+    with run_side_tasks(pool, [partial(build_orders, summary, positions, first)]):
+        # Votes can combine parts of different chains, which needs extra edges. One more chain removes those.
+        refined = continue_chain(model, np.array(first), must_precede, _CHAIN_COUNT, _REFINEMENT_SAMPLE_COUNT)
     second = _find_consensus(summary, refined, _fit_graphs(summary, refined, pool)[1], must_precede)
     counts = map_tasks(lambda order: fit_parents(model, np.array(order)).is_parent.sum(), (first, second))
     consensus = second if counts[0] - counts[1] >= _MIN_REMOVED_COUNT else first

@@ -1,6 +1,6 @@
 """A search reuses the orders that its plan was derived from, because the plan's families fit those best."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
 from functools import cache
@@ -28,7 +28,6 @@ def resolve_orders(
     variables: Sequence[int],
     plans: Sequence[PlanOrders],
     pool: Executor | None = None,
-    side_tasks: Sequence[Callable[[], object]] = (),
 ) -> Orders:
     """Return the orders of the plan that most records have answered, restricted to `variables`.
 
@@ -36,7 +35,7 @@ def resolve_orders(
     ones serve, with a consensus that stays close to that plan's. `plans` are the newest first.
     """
     if not plans:
-        return find_orders(summary, knowledge, pool, side_tasks)
+        return find_orders(summary, knowledge, pool)
 
     @cache
     def restrict_plan(index: int) -> Orders | None:
@@ -44,7 +43,7 @@ def resolve_orders(
 
     main_index = max(range(len(plans)), key=lambda index: plans[index].record_count)
     representative = (restrict_plan(index) for index, item in enumerate(plans) if item.is_representative)
-    newest = next(filter(None, representative), None) or find_orders(summary, knowledge, pool, side_tasks)
+    newest = next(filter(None, representative), None) or find_orders(summary, knowledge, pool)
     if (main := restrict_plan(main_index)) is newest:
         return newest
     adjuster = OrderAdjuster(summary, knowledge, newest, pool)
