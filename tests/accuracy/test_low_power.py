@@ -65,3 +65,26 @@ def test_small_effect_of_the_moments_is_no_dependence_if_an_imprecise_family_sho
     family_test = Record(Key(0, 1, frozenset(), 0), Verdict.INDEPENDENT, 0.6 * effect, effect / 3)
 
     assert evidence._choose_test(moment_test, family_test).verdict == expected
+
+
+def test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_their_pairs():
+    def generate_columns(rng, row_count, site_index):
+        factor = rng.normal(size=row_count)
+        return {f"v{index:02}": add_noise(rng, factor) for index in range(50)}
+
+    graph = search_case(Case(generate_columns, ""), (20_000,) * 2).graph
+    assert len(graph.separated) <= 50 * 49 / 2 / 100
+
+
+def test_rare_condition_of_another_site_leaves_a_strong_edge_adjacent():
+    def generate_columns(rng, row_count, site_index):
+        columns = {"other": rng.normal(size=row_count)}
+        if site_index:
+            cause = rng.random(row_count) < 0.4
+            return columns | {"cause": cause, "effect": draw_binary(rng, 1.5 * cause - 1)}
+        return columns | {"rare": rng.random(row_count) < 0.02}
+
+    graph = search_case(Case(generate_columns, "cause>effect"), (100_000,) * 3).graph
+    assert [(edge.source, edge.target, edge.status) for edge in graph.edges] == [
+        ("cause", "effect", "adjacent")
+    ]

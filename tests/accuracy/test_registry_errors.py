@@ -1,11 +1,16 @@
 """Studies of the development registry in which a derived variable or a subgroup gave a false claim."""
 
+import numpy as np
 import pytest
 
 from benchmarks.clinical.development_generator import Registry
+from benchmarks.clinical.development_mechanisms import compute_egfr
+from fedcausal.protocol.dictionary import Derivation
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import ONE_OFF_NOISE_PLAN, PooledSites, run_reference
-from tests.accuracy.test_clinical_shapes import get_status
+from testbed.accuracy_cases import add_noise
+from testbed.accuracy_harness import Case, search_case
+from tests.accuracy.test_clinical_shapes import draw_binary, get_status
 
 # Variables, sites and rows.
 SMALL_SIZE, MEDIUM_SIZE = (40, 8, 200_000), (50, 8, 3_000_000)
@@ -18,15 +23,28 @@ def search_registry(seed, size=MEDIUM_SIZE, noise_plan=ONE_OFF_NOISE_PLAN):
     return run_reference(PooledSites(registry.dictionary, registry.tables, seed, noise_plan, 1)).graph
 
 
-def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator():
-    graph = search_registry(47)
+@pytest.fixture(scope="module")
+def graph():
+    return search_registry(47)
+
+
+def test_two_effects_of_a_derived_variable_before_its_inputs_are_not_adjacent(graph):
+    assert get_status(graph, "dx_008", "dx_012") != "adjacent"
+
+
+def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator(graph):
     assert "adjacent" not in {get_status(graph, "sex", name) for name in ("event_006", "lab_005")}
 
 
 @pytest.mark.parametrize(
     ("seed", "pair"),
-    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009"))],
-    ids=["subgroup_cause_after_its_effect", "family_without_an_input", "small_effect_without_sampled_edge"],
+    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009")), (54, ("age", "rx_006"))],
+    ids=[
+        "subgroup_cause_after_its_effect",
+        "family_without_an_input",
+        "small_effect_without_sampled_edge",
+        "significant_bias_of_a_challenge",
+    ],
 )
 def test_pair_without_an_edge_is_not_adjacent_at_low_noise(seed, pair):
     assert get_status(search_registry(seed, noise_plan=LOW_NOISE_PLAN), *pair) != "adjacent"
@@ -42,3 +60,19 @@ def test_effect_of_a_derived_variable_before_its_inputs_gets_no_false_claim():
 def test_input_is_not_separated_given_a_derived_variable_that_is_unresolved():
     graph = search_registry(7, SMALL_SIZE)
     assert [get_status(graph, name, "follow_up_002") for name in ("egfr", "sex")] == ["unresolved"] * 2
+
+
+def test_effect_of_a_threshold_of_egfr_is_neither_adjacent_to_creatinine_nor_separated_from_egfr():
+    def generate_columns(rng, row_count, site_index):
+        age, male = rng.normal(60, 14, row_count), rng.random(row_count) < 0.5
+        creatinine = np.exp(rng.normal(0.22 * male + 0.004 * (age - 85), 0.35))
+        egfr = compute_egfr(creatinine, age, male)
+        columns = {"age": age, "male": male, "creatinine": creatinine, "egfr": egfr}
+        columns |= {f"h{index}": add_noise(rng, np.log(creatinine)) for index in range(6)}
+        return columns | {"drug": draw_binary(rng, 0.6 * (egfr < 30) - 2)}
+
+    case = Case(generate_columns, "", derivations=(Derivation("egfr", ("age", "creatinine", "male")),))
+    graph = search_case(case, (300_000,) * 3).graph
+
+    assert get_status(graph, "creatinine", "drug") != "adjacent"
+    assert get_status(graph, "egfr", "drug") != "separated"

@@ -9,6 +9,7 @@ from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import TestKey
+from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import compute_covariances
 from fedcausal.protocol.tester import Verdict
@@ -16,6 +17,8 @@ from fedcausal.protocol.tester import Verdict
 # Each of the six partial correlations among two ends and two members of their set is at least this.
 _MIN_CORRELATION = 0.1
 _MAX_MEMBER_COUNT = 4
+# A member of the clique of a pair has this share of the correlation of the pair with each end.
+_MIN_CLIQUE_RATIO = 0.8
 
 
 def check_common_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -31,13 +34,23 @@ def check_common_factors(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             members = sorted(test.key.given & close_sets[x] & close_sets[y])
             members.sort(key=lambda item: -sizes[item, x] * sizes[item, y])
             for a, b in combinations(members[:_MAX_MEMBER_COUNT], 2):
-                if not (is_linked[a, x] and is_linked[a, y] and is_linked[b, x] and is_linked[b, y]):
+                link_counts = [int(is_linked[item, x]) + int(is_linked[item, y]) for item in (a, b)]
+                if min(link_counts) < 2 and not (min(link_counts) and _is_in_large_clique(sizes, x, y)):
                     continue
                 # The other members are further effects of the factor, or causes.
                 sets = {test.key.given - {a, b}, test.key.given.difference(members)}
                 if any(_fits_factor(summary, (x, y, a, b), given) for given in sets):
                     yield Finding((x, y), UnresolvedReason.FACTOR, (test.key,), a)
                     break
+
+
+def _is_in_large_clique(sizes: Floats, x: int, y: int) -> bool:
+    """Return whether more variables than a family holds correlate with both ends about as the ends do.
+
+    Among so many effects of one factor, most partial correlations are too small for a link.
+    """
+    is_member = np.minimum(sizes[x], sizes[y]) > _MIN_CLIQUE_RATIO * sizes[x, y]
+    return np.count_nonzero(is_member) > parameters.MAX_PARENT_COUNT
 
 
 def _fits_factor(summary: Summary, variables: Sequence[int], given: frozenset[int]) -> bool:

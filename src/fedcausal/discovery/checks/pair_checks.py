@@ -19,6 +19,7 @@ from fedcausal.discovery.checks.nonadditive import (
 )
 from fedcausal.discovery.checks.separations import find_separating_challenge, find_separation
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.discovery.skeleton.rivals import is_irrefutable_rival
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.independence.moment.surrogate import compute_correlations
@@ -150,18 +151,27 @@ def check_block_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 if keys and not evidence.is_input_excluded(derived, main_input, y):
                     key = evidence.tests[main_input, y].key
                     yield Finding((main_input, y), UnresolvedReason.SUBSTITUTE, (key, *keys), derived)
+            if challenges and test.verdict == Verdict.INDEPENDENT:
+                edge = evidence.tests[main_input, y]
+                is_excused |= is_irrefutable_rival(evidence.summary, evidence.orders, edge, derived)
             if is_excused and (keys := [item.key for item in challenges if derived in item.key.given]):
                 yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), main_input)
 
 
 def check_derived_separators(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A derived variable in a set carries the paths of all its inputs, so it can absorb or cancel the effect
-    of one. While the inputs may replace it, only a precise test given it separates one of them.
+    of one. While the inputs may replace it, only a precise test given it separates one of them. No challenge
+    with its main input, which nearly fixes it, separates the derived variable.
     """
     summary = evidence.summary
     for (derived, y), challenges in evidence.open_challenges.items():
+        if derived not in summary.inputs or summary.is_binary(derived):
+            continue
+        main_input, test = summary.main_inputs[derived], find_separating_challenge(evidence, (derived, y))
+        if test and main_input in test.key.given:
+            yield Finding((derived, y), UnresolvedReason.SUBSTITUTE, (test.key,), main_input)
         keys = tuple(item.key for item in challenges if summary.is_fixed(derived, item.key.given))
-        for item in sorted(summary.inputs[derived]) if keys and not summary.is_binary(derived) else ():
+        for item in sorted(summary.inputs[derived]) if keys else ():
             test = find_separation(evidence, (item, y))
             if test and derived in test.key.given and not evidence.is_input_excluded(derived, item, y):
                 yield Finding((item, y), UnresolvedReason.SUBSTITUTE, (test.key, *keys), derived)

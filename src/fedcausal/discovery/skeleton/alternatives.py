@@ -59,6 +59,12 @@ def list_alternative_sets(
     is_joined = is_linked[x] & is_linked[y] | _find_imprecise_paths(summary, test, is_linked)
     # A parent of most sampled graphs is missing from `given` if no site holds it with all the others.
     is_joined |= orders.parent_shares[y] > 0.5
+    for derived, main_input in summary.main_inputs.items():
+        # A wrong order puts the effects of a derived variable before its main input, and links them to it.
+        ends = [item for item in (x, y) if item not in summary.inputs[derived]]
+        is_joined[derived] |= bool(ends) and all(
+            _may_be_effect(item, main_input, is_linked, orders) for item in ends
+        )
     is_added = (is_joined | is_similar) & ~(is_excluded[:, x] & is_excluded[:, y])
     is_added[[item for item in summary.list_block_rivals(y) if not is_excluded[item, x]]] = True
     optional = [
@@ -111,21 +117,22 @@ def _find_similar_variables(summary: Summary, variable: int) -> NDArray[np.bool_
     return is_similar
 
 
+def _may_be_effect(variable: int, main_input: int, is_linked: NDArray[np.bool_], orders: Orders) -> bool:
+    """Return whether `variable` precedes `main_input`, but may be an effect of its derived variable."""
+    get_position = orders.consensus.index
+    return bool(is_linked[variable, main_input]) and get_position(variable) < get_position(main_input)
+
+
 def _list_effect_sets(
     summary: Summary, test: Test, neighbourhoods: Neighbourhoods, orders: Orders
 ) -> Iterator[frozenset[int]]:
-    """Yield the sets that separate `x` from an input `y`, if it is an effect of the derived variable.
-
-    Such an `x` is linked to the main input, and precedes it only in a wrong order.
-    """
+    """Yield the sets that separate `x` from an input `y`, if it is an effect of the derived variable."""
     x, y, given, _ = test.key
     for derived, inputs in summary.inputs.items():
         if y not in inputs or x in inputs or neighbourhoods.is_excluded[derived, x]:
             continue
-        main_input, get_position = summary.main_inputs[derived], orders.consensus.index
-        if y == main_input or (
-            neighbourhoods.is_linked[x, main_input] and get_position(x) < get_position(main_input)
-        ):
+        main_input = summary.main_inputs[derived]
+        if y == main_input or _may_be_effect(x, main_input, neighbourhoods.is_linked, orders):
             causes = np.flatnonzero(orders.parent_shares[x] > 0.5).tolist()
             yield summary.add_selectors(given.union(causes) - inputs | {derived}) - {x, y}
 

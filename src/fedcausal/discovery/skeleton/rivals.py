@@ -26,6 +26,10 @@ _MIN_FACT_COUNT = 2
 _MAX_INPUT_SHARE = 0.7
 # The curves of a family may explain this much more of a derived variable than those of the pooled matrix.
 _ABSORBED_SHARE = 0.03
+# An edge of a smaller share of the sampled graphs is weak.
+_MIN_EDGE_SHARE = 0.7
+# A hub such as age causes this share of the variables, and this many. It is a likelier cause than a score.
+_MIN_HUB_SHARE, _MIN_HUB_COUNT = 0.25, 10
 # The relative error within which the pooled matrix predicts a test.
 _PREDICTION_TOLERANCE = 0.1
 
@@ -45,6 +49,8 @@ def remove_refuted_rivals(
     inputs = summary.inputs[x] if summary.is_fixed(x, given) else frozenset()
     for rival in sorted(given - parents - inputs):
         is_derived = x in summary.inputs.get(rival, ())
+        if is_derived and is_irrefutable_rival(summary, orders, edge, rival):
+            continue
         scale = _scale_margin(orders, x, rival) if is_derived else 1.0
         if is_derived and _is_refuted_by_inputs(summary, tests, edge, rival, scale):
             refuted.add(rival)
@@ -70,6 +76,20 @@ def remove_refuted_rivals(
     for derived in (parents - given) & summary.inputs.keys():
         refuted -= summary.inputs[derived]
     return summary.add_selectors(given - refuted) - {x, y}
+
+
+def is_irrefutable_rival(summary: Summary, orders: Orders, edge: Test, derived: int) -> bool:
+    """Return whether `edge` is a weak one of the main input of `derived`, and that input is no hub.
+
+    Given that input, `derived` would keep so small an effect that a curve or another cause could cancel it.
+    """
+    x, y = edge.key.pair
+    return bool(
+        summary.main_inputs[derived] == x
+        and not summary.is_binary(derived)
+        and orders.child_counts[x] < max(_MIN_HUB_SHARE * len(orders.consensus), _MIN_HUB_COUNT)
+        and (abs(edge.effect) < summary.notable_effects[x, y] or orders.edge_shares[x, y] < _MIN_EDGE_SHARE)
+    )
 
 
 def _scale_margin(orders: Orders, x: int, rival: int) -> float:
