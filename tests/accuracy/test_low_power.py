@@ -88,3 +88,13 @@ def test_rare_condition_of_another_site_leaves_a_strong_edge_adjacent():
     assert [(edge.source, edge.target, edge.status) for edge in graph.edges] == [
         ("cause", "effect", "adjacent")
     ]
+
+
+@pytest.mark.parametrize(("effect", "expected"), [(0.008, False), (0.02, True)])
+def test_edge_passes_no_independent_challenge_with_a_negligible_effect(effect, expected):
+    tester = SimpleNamespace(summary=SimpleNamespace(notable_effects=np.full((2, 2), 0.05)), min_effect=0.002)
+    evidence = Evidence(tester, None, SimpleNamespace(edge_shares=np.ones((2, 2))), {})
+    vars(evidence)["selector_margins"] = {}
+    challenge = Record(Key(0, 1, frozenset(), 0), Verdict.INDEPENDENT, effect, effect / 5, 0, effect / 2.5)
+
+    assert evidence._shows_dependence(challenge) == expected

@@ -38,12 +38,11 @@ def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator
 
 @pytest.mark.parametrize(
     ("seed", "pair"),
-    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009")), (54, ("age", "rx_006"))],
+    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009"))],
     ids=[
         "subgroup_cause_after_its_effect",
         "family_without_an_input",
         "small_effect_without_sampled_edge",
-        "significant_bias_of_a_challenge",
     ],
 )
 def test_pair_without_an_edge_is_not_adjacent_at_low_noise(seed, pair):

@@ -50,7 +50,7 @@ def _is_in_large_clique(sizes: Floats, x: int, y: int) -> bool:
     Among so many effects of one factor, most partial correlations are too small for a link.
     """
     is_member = np.minimum(sizes[x], sizes[y]) > _MIN_CLIQUE_RATIO * sizes[x, y]
-    return np.count_nonzero(is_member) > parameters.MAX_PARENT_COUNT
+    return bool(np.count_nonzero(is_member) > parameters.MAX_PARENT_COUNT)
 
 
 def _fits_factor(summary: Summary, variables: Sequence[int], given: frozenset[int]) -> bool:

@@ -12,7 +12,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.protocol.tester import Verdict
 
 # The separations without power are expected to hide at most this share of the notable edges, or this many.
-_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.002, 0.2
+_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.002, 0.15
 # `edge_probabilities` trust a small estimate. If its error is a notable effect, the probability grows by this
 # multiple of the share of all pairs that have a notable edge.
 _DENSITY_RATIO = 0.04
@@ -21,7 +21,7 @@ _DENSITY_RATIO = 0.04
 def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return the rows of `evidence.test_columns` that lose their separation, from those of `is_separated`.
 
-    A test has no power if its interval would include a notable effect even at an estimate of 0. The least
+    A test has no power if a notable effect is within INDEPENDENT_Z errors of its estimate. The least
     probable of those pairs stay separated, while their probabilities add up to the limit.
     """
     x, y, verdicts, effects, errors, _, _ = evidence.test_columns
@@ -31,12 +31,14 @@ def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_])
         return is_underpowered
     # Conditioners that predict x shrink the partial correlation of its edge.
     units = notable_effects * np.sqrt(evidence.residual_variances[y, x])
-    ratios = errors / np.maximum(units, evidence.tester.min_effect - parameters.MIN_EFFECT)
+    units = np.maximum(units, evidence.tester.min_effect - parameters.MIN_EFFECT)
     is_independent = verdicts == Verdict.INDEPENDENT
-    rows = np.flatnonzero(is_separated & is_independent & (parameters.INDEPENDENT_Z * ratios > 1))
+    rows = np.flatnonzero(
+        is_separated & is_independent & (effects + parameters.INDEPENDENT_Z * errors > units)
+    )
     probabilities = evidence.edge_probabilities[x[rows], y[rows]]
     edge_count = np.count_nonzero(~is_independent & (effects > notable_effects))
-    probabilities += _DENSITY_RATIO * edge_count / len(x) * np.minimum(ratios[rows], 1) ** 2
+    probabilities += _DENSITY_RATIO * edge_count / len(x) * np.minimum(errors[rows] / units[rows], 1) ** 2
     values = np.sort(probabilities)
     kept_count = values.cumsum().searchsorted(max(_MAX_MISSED_SHARE * edge_count, _MAX_MISSED_COUNT))
     is_underpowered[rows] = probabilities >= np.append(values, np.inf)[kept_count]
