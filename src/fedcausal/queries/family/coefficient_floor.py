@@ -24,14 +24,15 @@ That mean, and the deviation that stands for a term outside W, are estimates rat
 """
 
 import math
-from collections.abc import Sequence
-from functools import cache
+from collections.abc import Iterable, Sequence
+from functools import cache, reduce
 from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.queries.family.features import FeatureTable, Floats
 from fedcausal.queries.family.models import Model, get_largest_value
 from fedcausal.queries.family.noise_floor import (
@@ -87,19 +88,20 @@ def limit_fitted_values(
     )
     loads = np.concatenate([part.values for part in parts], axis=2).reshape(-1, len(cells))
 
-    def sum_cells(values: Floats) -> Floats:
-        return np.bincount(cells, np.cumsum(values, axis=0)[-1]).astype(np.float64)[cells]
+    def sum_cells(rows: Iterable[Floats]) -> Floats:
+        return np.bincount(cells, reduce(np.add, rows)).astype(np.float64)[cells]
 
     # Each load of a full cell is capped at a common level, so the small ones stay. The total is concave in
     # the level, so scaling a level by the room that it leaves never overshoots.
     totals = sum_cells(loads)
     is_full = totals > limit
     caps = np.full(len(cells), np.inf)
-    loads, cells = loads[:, is_full], cells[is_full]
-    levels = limit / sum_cells((loads > 0).astype(np.float64))
+    loads, cells = loads.compress(is_full, axis=1), cells[is_full]
+    levels = limit / sum_cells((row > 0).astype(np.float64) for row in loads)
     for _ in range(_LEVEL_STEP_COUNT):
+        class_caps = levels * _PRIORITIES[:, None]
         levels *= limit / sum_cells(
-            np.minimum(loads, levels * np.repeat(_PRIORITIES, _FULL_MASK + 1)[:, None])
+            np.minimum(row, class_caps[index // (_FULL_MASK + 1)]) for index, row in enumerate(loads)
         )
     caps[is_full] = levels
     factors, square_factors = [], []
@@ -186,15 +188,11 @@ def _measure_sets(
         shifts += coefficients[index] * offsets[index] * (masks[:, index] == 0)
     fitted_contrasts, variance_contrasts = _bound_contrasts(model, sets, changes, shifts, outcome)
     masks |= padding.astype(np.uint8)[:, None]
-    bins = (np.arange(len(sets))[:, None] + len(sets) * masks.astype(np.intp)).ravel()
 
     def sum_by_mask(weights: Floats, free_values: Floats) -> Floats:
-        values = np.where(is_inside, weights * jumps * jumps, weights * free_values * free_values)
-        return (
-            np.bincount(bins, values.ravel(), len(sets) * (_FULL_MASK + 1))
-            .reshape(-1, len(sets))
-            .astype(np.float64)
-        )
+        sums = np.zeros((_FULL_MASK + 1, len(sets)))
+        _add_by_mask(masks, is_inside, weights * jumps * jumps, weights * free_values * free_values, sums)
+        return sums
 
     # A centered term outside the set correlates with a contrast of F only through its own coefficient.
     correlations = np.minimum(coefficients * deviations, 1.0) * (model.family.link != "identity")
@@ -216,9 +214,7 @@ def _measure_sets(
     # The product rule gives the contrast of the squared residual, whose level includes the response's jump.
     fitted_contrasts[0] += model.response.jump
     complements = np.take_along_axis(fitted_contrasts, (_FULL_MASK ^ padding) & ~all_masks[:, None], axis=0)
-    loads[_SQUARES, 0] = own.residual_squares * np.square(
-        np.cumsum(fitted_contrasts * complements, axis=0)[-1]
-    )
+    loads[_SQUARES, 0] = own.residual_squares * np.square(reduce(np.add, fitted_contrasts * complements))
     members = np.array([ABSENT, *(indices[name] for name in names)], np.int64)[sets]
     if outcome:
         members = np.pad(members, ((0, 0), (0, 1)), constant_values=indices[outcome.variable])
@@ -226,6 +222,21 @@ def _measure_sets(
         # `noise_floor.py` has the response's own cell.
         loads[:, :, 0] = 0
     return _Loads(encode_sets(members), masks, is_inside | (free_values > 0), score_classes, loads)
+
+
+@compile_kernel
+def _add_by_mask(
+    masks: NDArray[np.uint8],
+    is_inside: NDArray[np.bool_],
+    inside_values: Floats,
+    outside_values: Floats,
+    sums: Floats,
+) -> None:
+    """For each set, add each term's value to the row of its mask."""
+    for index in range(len(masks)):
+        for term in range(masks.shape[1]):
+            inside_value, outside_value = inside_values[term], outside_values[term]
+            sums[masks[index, term], index] += inside_value if is_inside[index, term] else outside_value
 
 
 def _bound_derivatives(

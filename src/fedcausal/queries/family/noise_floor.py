@@ -17,12 +17,13 @@ record.
 
 import math
 from collections.abc import Sequence
-from itertools import combinations
+from itertools import chain, combinations
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.numerics.compilation import compile_kernel
 from fedcausal.queries.family.answer import get_triangle_indices
 from fedcausal.queries.family.features import Floats
 from fedcausal.queries.family.models import Model
@@ -80,39 +81,47 @@ class _Incidence(NamedTuple):
     squared_changes: Floats
 
 
+class _EntryIncidence(NamedTuple):
+    """One element for each information entry and each cell that moves it."""
+
+    first_terms: Indices
+    second_terms: Indices
+    cells: Indices
+    squared_changes: Floats
+
+
 class CellPrecision:
     """The bound P of every set of variables, as a function of the `Precisions` of one cohort's models."""
 
     def __init__(self, models: Sequence[Model]) -> None:
         sizes = [len(model.terms) for model in models]
         owners, starts = np.repeat(np.arange(len(models)), sizes), np.cumsum(sizes) - sizes
-        self._first, self._second = np.concatenate(
+        first, second = np.concatenate(
             [np.add(get_triangle_indices(size), start) for size, start in zip(sizes, starts, strict=True)],
             axis=1,
         )
         # Each sum is a product of two operands, which are terms or residuals. The *direct* sums come first:
         # scores, squared residuals and record counts, each of which has a precision of its own.
         residuals = len(owners) + np.arange(len(models))
-        left = np.concatenate([np.arange(len(owners)), residuals, starts, self._first])
-        right = np.concatenate([residuals[owners], residuals, starts, self._second])
+        left = np.concatenate([np.arange(len(owners)), residuals, starts, first])
+        right = np.concatenate([residuals[owners], residuals, starts, second])
         operands = _describe_operands(models)
         _, jumps, _, means = operands
         sums, keys, changes, uses_mean = _list_cells(
-            np.concatenate([operands[:, left], operands[:, right]], axis=2)
+            np.concatenate([operands.mT.take(left, axis=2), operands.mT.take(right, axis=2)], axis=1)
         )
         self._keys, cells = np.unique(keys, return_inverse=True)
-        self._cell_count, direct_count = len(self._keys), len(left) - len(self._first)
+        self._cell_count, direct_count = len(self._keys), len(left) - len(first)
         is_direct, variances = (
             sums < direct_count,
             np.array([model.mean_variance for model in models])[owners],
         )
         self._direct = _Incidence(sums[is_direct], cells[is_direct], np.square(changes[is_direct]))
         entries = sums[~is_direct] - direct_count
-        squared_changes = np.square(changes[~is_direct] * variances[self._first[entries]])
-        self._entries = _Incidence(
-            entries, cells[~is_direct], squared_changes / (1 + (self._first == self._second)[entries])
-        )
-        self._mean_entries = _Incidence(*(item[uses_mean[~is_direct]] for item in self._entries))
+        first, second = first[entries], second[entries]
+        squared_changes = np.square(changes[~is_direct] * variances[first]) / (1 + (first == second))
+        self._entries = _EntryIncidence(first, second, cells[~is_direct], squared_changes)
+        self._mean_entries = _EntryIncidence(*(item[uses_mean[~is_direct]] for item in self._entries))
         self._has_mean = means[: len(owners)].any(axis=1)
 
         # Capping each sum first keeps one with a rare factor from lowering the other sums of its cells.
@@ -127,7 +136,7 @@ class CellPrecision:
     def compute_maximum(self, precisions: Precisions) -> float:
         """Return the bound on the precision of any cell."""
         direct = self._sum_cells(self._direct, _join_direct_sums(precisions))
-        return float((direct + self._sum_information(precisions.information)).max())
+        return float((direct + self._sum_information(self._entries, precisions.information)).max())
 
     def limit_precisions(
         self, precisions: Precisions, limit: float, other: CellLoads | None = None
@@ -139,7 +148,9 @@ class CellPrecision:
             limits[own_indices] -= other.precisions[other_indices]
         direct = np.minimum(_join_direct_sums(precisions), limit * self._direct_caps)
         totals = self._sum_cells(self._direct, direct)
-        direct *= _find_least_factors(self._direct, totals, _SCORE_SHARE * limits, len(direct))
+        factors = np.ones(len(direct))
+        _lower_factors(self._direct.sums, self._direct.cells, totals, _SCORE_SHARE * limits, factors)
+        direct *= factors
         remaining = limits - self._sum_cells(self._direct, direct)
         information = np.minimum(precisions.information, math.sqrt(limit) * self._information_caps)
         # Terms that may not be centered make room first, so that they do not lower all others.
@@ -152,18 +163,16 @@ class CellPrecision:
         )
         return Precisions(scores, information * np.sqrt(factors), residual_squares, record_counts)
 
-    def _find_term_factors(self, entries: _Incidence, information: Floats, limits: Floats) -> Floats:
-        totals = self._sum_cells(entries, information[self._first] * information[self._second])
-        entry_factors, factors = (
-            _find_least_factors(entries, totals, limits, len(self._first)),
-            np.ones(len(information)),
-        )
-        for terms in (self._first, self._second):
-            np.minimum.at(factors, terms, entry_factors)
+    def _find_term_factors(self, entries: _EntryIncidence, information: Floats, limits: Floats) -> Floats:
+        totals, factors = self._sum_information(entries, information), np.ones(len(information))
+        for terms in (entries.first_terms, entries.second_terms):
+            _lower_factors(terms, entries.cells, totals, limits, factors)
         return factors
 
-    def _sum_information(self, information: Floats) -> Floats:
-        return self._sum_cells(self._entries, information[self._first] * information[self._second])
+    def _sum_information(self, entries: _EntryIncidence, information: Floats) -> Floats:
+        totals = np.zeros(self._cell_count)
+        _add_entry_loads(*entries, information, totals)
+        return totals
 
     def _sum_cells(self, incidence: _Incidence, precisions: Floats) -> Floats:
         weights = precisions[incidence.sums] * incidence.squared_changes
@@ -175,23 +184,45 @@ def index_variables(models: Sequence[Model]) -> dict[str, int]:
     return {name: index for index, name in enumerate(names)}
 
 
-def encode_sets(members: NDArray[np.int64]) -> NDArray[np.int64]:
+def encode_sets(members: NDArray[np.integer]) -> NDArray[np.int64]:
     """Return one key for each row of up to four distinct variable indices."""
-    padded = np.pad(members, ((0, 0), (0, 4 - members.shape[1])), constant_values=ABSENT)
-    return (np.sort(padded, axis=1) << [0, 15, 30, 45]).sum(axis=1)
+    columns: list[Any] = [*members.T, *[ABSENT] * (4 - members.shape[1])]
+    # A sorting network. `np.sort` would make a call for each row.
+    for low, high in ((0, 1), (2, 3), (0, 2), (1, 3), (1, 2)):
+        columns[low], columns[high] = (
+            np.minimum(columns[low], columns[high]),
+            np.maximum(columns[low], columns[high]),
+        )
+    keys = np.zeros(len(members), np.int64)
+    for column in reversed(columns):
+        keys = keys << 15 | column
+    return keys
 
 
 def _join_direct_sums(precisions: Precisions) -> Floats:
     return np.concatenate([precisions.scores, precisions.residual_squares, precisions.record_counts])
 
 
-def _find_least_factors(
-    incidence: _Incidence, totals: Floats, limits: Floats | float, sum_count: int
-) -> Floats:
-    """Return for each sum the factor that brings the fullest of its cells down to its limit, at most 1."""
-    factors = np.ones(sum_count)
-    np.minimum.at(factors, incidence.sums, (limits / np.maximum(totals, limits))[incidence.cells])
-    return factors
+@compile_kernel
+def _add_entry_loads(
+    first_terms: Indices,
+    second_terms: Indices,
+    cells: Indices,
+    squared_changes: Floats,
+    information: Floats,
+    totals: Floats,
+) -> None:
+    for index in range(len(cells)):
+        precision = information[first_terms[index]] * information[second_terms[index]]
+        totals[cells[index]] += precision * squared_changes[index]
+
+
+@compile_kernel
+def _lower_factors(owners: Indices, cells: Indices, totals: Floats, limits: Floats, factors: Floats) -> None:
+    """Lower the factor of each of `owners` to the one that brings the total of its cell down to the limit."""
+    for index in range(len(cells)):
+        total, limit = totals[cells[index]], limits[cells[index]]
+        factors[owners[index]] = min(factors[owners[index]], limit / max(total, limit))
 
 
 def _describe_operands(models: Sequence[Model]) -> Floats:
@@ -201,38 +232,35 @@ def _describe_operands(models: Sequence[Model]) -> Floats:
         *(term.factors for model in models for term in model.terms),
         *((model.response,) for model in models),
     ]
-    padding = [(ABSENT, 1.0, 1.0, 0.0)] * 2
-    return np.array(
-        [
-            [
-                *((indices[item.variable], item.jump, item.deviation, item.max_mean) for item in factors),
-                *padding,
-            ][:2]
-            for factors in operands
-        ]
-    ).transpose(2, 0, 1)
+    # Row 0 stands for an absent factor.
+    rows = {item: row for row, item in enumerate(dict.fromkeys(chain.from_iterable(operands)), 1)}
+    values = [
+        (ABSENT, 1.0, 1.0, 0.0),
+        *((indices[item.variable], item.jump, item.deviation, item.max_mean) for item in rows),
+    ]
+    pairs = np.array([(*map(rows.__getitem__, factors), 0, 0)[:2] for factors in operands])
+    return np.array(values).T[:, pairs]
 
 
 def _list_cells(factors: Floats) -> tuple[NDArray[Any], ...]:
     """Return each sum and cell that moves it: the sum, the cell's key, the change, and whether by a mean.
 
-    `factors` describes four factors for each sum. A cell may omit a variable that occurs twice in the sum, or
-    whose feature may not be centered.
+    `factors` has the axes (field, factor, sum), with four factors. A cell may omit a variable that occurs
+    twice in the sum, or whose feature may not be centered.
     """
-    variables, (jumps, deviations, means) = factors[0].astype(np.int64), factors[1:]
-    is_equal = variables[:, :, None] == variables[:, None, :]
-    is_repeated = is_equal.sum(axis=2) > 1
-    may_omit = (variables != ABSENT) & (is_equal.argmax(axis=2) == np.arange(4)) & (is_repeated | (means > 0))
+    variables, (jumps, deviations, means) = factors[0].astype(np.int16), factors[1:]
+    is_equal = variables[:, None] == variables
+    is_first = np.array([~is_equal[index, :index].any(axis=0) for index in range(4)])
+    is_repeated = is_equal.sum(axis=0, dtype=np.uint8) > 1
+    may_omit = (variables != ABSENT) & is_first & (is_repeated | (means > 0))
     omitted_values = np.maximum(means, deviations * is_repeated)
+    is_mean, distinct_variables = omitted_values == means, np.where(is_first, variables, ABSENT)
     parts = []
     for omitted in (list(subset) for size in range(5) for subset in combinations(range(4), size)):
-        sums = np.flatnonzero(may_omit[:, omitted].all(axis=1))
-        is_omitted = is_equal[sums][:, :, omitted].any(axis=2)
-        members = np.sort(np.where(is_omitted, ABSENT, variables[sums]), axis=1)
-        members[:, 1:][members[:, 1:] == members[:, :-1]] = ABSENT
-        values = np.where(is_omitted, omitted_values[sums], jumps[sums]).T
-        uses_mean = (is_omitted & (omitted_values == means)[sums]).any(axis=1)
-        parts.append(
-            (sums, encode_sets(members), (values[0] * values[1]) * (values[2] * values[3]), uses_mean)
-        )
+        sums = np.flatnonzero(may_omit[omitted].all(axis=0))
+        is_omitted = is_equal[omitted].take(sums, axis=2).any(axis=0)
+        keys = encode_sets(np.where(is_omitted, ABSENT, distinct_variables.take(sums, axis=1)).T)
+        values = np.where(is_omitted, omitted_values.take(sums, axis=1), jumps.take(sums, axis=1))
+        uses_mean = (is_omitted & is_mean.take(sums, axis=1)).any(axis=0)
+        parts.append((sums, keys, (values[0] * values[1]) * (values[2] * values[3]), uses_mean))
     return tuple(map(np.concatenate, zip(*parts, strict=True)))
