@@ -2,7 +2,10 @@ import contextlib
 import gzip
 import http.server
 import os
+import socket
 import ssl
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -140,3 +143,38 @@ def test_stale_response_is_used_only_if_no_replica_has_a_current_one(start_serve
     failing_url, _ = start_server(503)
     assert fetch_content([stale_url, failing_url, start_server(200, b"current")[0]]) == b"current"
     assert fetch_content([stale_url, failing_url], retry_timeout=600) == b"stale"
+
+
+EXIT_SCRIPT = """
+import atexit, sys, threading
+
+def report_attempt():
+    print("ended" if is_ended.wait(10) else "running")
+
+# This runs after the handlers of the imports below.
+atexit.register(report_attempt)
+from fedcausal.transport.connection import Connection, Credential
+
+def send_request():
+    credential = Credential("site", "site", "token", "test", (sys.argv[1],), sys.argv[2])
+    try:
+        Connection(credential, retry_timeout=0).send_request("GET", "/")
+    finally:
+        is_ended.set()
+
+Connection._get_connect_timeout = lambda *arguments: 600
+is_ended = threading.Event()
+threading.Thread(target=send_request, daemon=True).start()
+sys.stdin.readline()
+"""
+
+
+def test_exit_ends_the_handshake_of_a_daemon_thread():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        command = [sys.executable, "-c", EXIT_SCRIPT, url, AUTHORITY.certificate_pem]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            with listener.accept()[0] as connection:
+                assert connection.recv(1)
+                assert process.communicate()[0] == "ended\n"
+            assert process.returncode == 0

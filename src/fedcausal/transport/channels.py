@@ -70,7 +70,13 @@ class Channel:
             attempt.detach_socket()
 
     def _handle_event(self, attempt: Attempt, name: str, arguments: dict[str, Any]) -> None:
-        if name.endswith(".start_tls.complete"):
+        if name.endswith(".connect_tcp.complete"):
+            try:
+                attempt.attach_socket(arguments["return_value"].get_extra_info("socket"))
+            except httpx.TransportError:
+                arguments["return_value"].close()
+                raise
+        elif name.endswith(".start_tls.complete"):
             # With an HTTPS proxy, the replica's handshake is the later one.
             self._peer_certificate = arguments["return_value"].get_extra_info("ssl_object").getpeercert(True)
             self._socket = arguments["return_value"].get_extra_info("socket")

@@ -1,6 +1,8 @@
 """The attempts of one request. At most one is in flight, and a download resumes after a failed one."""
 
+import atexit
 import math
+import os
 import re
 import socket
 import threading
@@ -16,6 +18,23 @@ from fedcausal.protocol.errors import UnavailableError
 # TCP's retransmissions cause gaps of a second or two.
 _MAX_RECEIVE_GAP = 3.0
 _CONTENT_RANGE_PATTERN = re.compile(r"bytes ([0-9]{1,18})-[0-9]+/[0-9]+")
+_EXIT_TIMEOUT = 2.0
+
+# Those with a socket.
+_connected_attempts: set["Attempt"] = set()
+_is_exiting = threading.Event()
+os.register_at_fork(after_in_child=_connected_attempts.clear)
+
+
+@atexit.register
+def _end_attempts() -> None:
+    """The process can abort if the interpreter exits while a daemon thread is in OpenSSL or cryptography."""
+    _is_exiting.set()
+    for attempt in list(_connected_attempts):
+        attempt.abort()
+    deadline = time.monotonic() + _EXIT_TIMEOUT
+    while _connected_attempts and time.monotonic() < deadline:
+        time.sleep(0.001)
 
 
 class Attempt:
@@ -40,15 +59,16 @@ class Attempt:
         return self.silent_seconds < _MAX_RECEIVE_GAP
 
     def require_active(self) -> None:
-        if self.is_aborted:
+        if self.is_aborted or _is_exiting.is_set():
             raise httpx.ReadError("the attempt was aborted")
 
     def attach_socket(self, source: socket.socket) -> None:
         """Keep a duplicate, since httpx may close `source` at any time, and its descriptor be reused."""
         with self.lock:
+            _connected_attempts.add(self)
             self.require_active()
             try:
-                self._socket = socket.fromfd(source.fileno(), source.family, source.type)
+                self._socket = self._socket or socket.fromfd(source.fileno(), source.family, source.type)
             except OSError as error:
                 raise httpx.ConnectError(str(error)) from error
 
@@ -57,6 +77,7 @@ class Attempt:
             if self._socket:
                 self._socket.close()
             self._socket = None
+            _connected_attempts.discard(self)
 
     def abort(self) -> None:
         """End the attempt's blocking call. One that is still connecting sends no request."""
