@@ -152,6 +152,22 @@ def test_capped_link_is_named_although_load_lengthens_other_samples(samples, exp
 
 
 @run_async
+async def test_leader_that_is_too_busy_to_fill_its_links_is_kept(tmp_path, monkeypatch):
+    async def send_slowly(peer_id, message):
+        await asyncio.sleep(0.5 * (message.request_id != 0))
+        await send_bulk(peer_id, message)
+
+    async with run_cluster(tmp_path) as cluster:
+        leader_id, *_ = await cluster.wait_until_healthy()
+        transport = cluster.replicas[leader_id]._driver.transport
+        send_bulk = transport.send_bulk
+        monkeypatch.setattr(transport, "send_bulk", send_slowly)
+        await cluster.append_segment(random.Random(1).randbytes(5 << 19))
+        assert cluster.find_leader_id() == leader_id
+        assert "kB/s" not in cluster.replicas[leader_id].get_status().detail
+
+
+@run_async
 async def test_links_that_are_all_slow_keep_the_leader(tmp_path):
     async with run_linked_cluster(tmp_path) as (cluster, links):
         leader_id, *_ = await cluster.wait_until_healthy()

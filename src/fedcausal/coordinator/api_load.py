@@ -5,8 +5,8 @@ from collections import deque
 
 from fedcausal.replication.keepalive import MAX_STALL_SECONDS
 
-# Within MAX_STALL_SECONDS.
-BUSY_RESPONSE_COUNT = 100
+# Within MAX_STALL_SECONDS. Four peers that copy the audit trail get 24.
+BUSY_RESPONSE_COUNT = 60
 
 
 class ApiLoad:

@@ -76,12 +76,20 @@ async def monitor_peer_apis(node: Node) -> None:
     context.check_hostname = False
     probes: dict[str, asyncio.Task[None]] = {}
 
-    async def probe_peer(peer_id: str, url: str) -> None:
+    async def send_probe(peer_id: str, url: str) -> None:
         history.record_request(peer_id, start_time := time.monotonic())
         with suppress(OSError, ValueError, asyncio.IncompleteReadError, httpx.InvalidURL):
             await _send_probe(httpx.URL(url), context)
             history.record_response(peer_id, start_time, time.monotonic())
-        await asyncio.sleep(start_time + _PROBE_INTERVAL - time.monotonic())
+
+    async def probe_peer(peer_id: str, url: str) -> None:
+        """Slow probes overlap, because a peer counts as busy only while it accepts new connections."""
+        async with asyncio.TaskGroup() as group:
+            has_ended = False
+            while not has_ended:
+                probe = group.create_task(send_probe(peer_id, url))
+                await asyncio.sleep(_PROBE_INTERVAL)
+                has_ended = bool((await asyncio.wait([probe], timeout=_PROBE_INTERVAL))[0])
 
     try:
         while True:

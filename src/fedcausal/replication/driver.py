@@ -329,7 +329,11 @@ class Driver:
             for peer_id in self.transport.list_connected_peers():
                 echo_time = self.peers.get_echo_time(peer_id)
                 receipt = self.rollback_detector.get_issued_receipt(peer_id)
-                self.transport.send(peer_id, replace(presence, echo_time=echo_time, receipt=receipt))
+                byte_count = self.transport.bulk_sent_counts[peer_id]
+                own_presence = replace(
+                    presence, echo_time=echo_time, receipt=receipt, bulk_byte_count=byte_count
+                )
+                self.transport.send(peer_id, own_presence)
             self._steer_leadership(presence)
             await asyncio.sleep(PRESENCE_SECONDS if self.core.is_voter else _TICK_SECONDS * 2)
 
@@ -338,7 +342,10 @@ class Driver:
         core, log = self.core, self.core.log
         unfit_leaders = self.peers.list_unfit_leaders(core.list_members(), presence)
         for peer_id in unfit_leaders - self._unfit_leaders:
-            _logger.warning("replica %r may not lead: its link to a majority is slow", peer_id)
+            details = [f" ({link.measurement})" for link in presence.slow_links if link.peer_id == peer_id]
+            _logger.warning(
+                "replica %r may not lead: its link to a majority is slow%s", peer_id, "".join(details)
+            )
             core.suspect_peer(peer_id)
         self._unfit_leaders = unfit_leaders
         core.is_reluctant = bool(presence.disk_seconds)

@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from fedcausal.replication.records import CoreMessage, Counter, Digest
 
 PROTOCOL_VERSION = 1
+LENGTH_BYTES = 4
 MAX_HANDSHAKE_BYTES = 4096
 MAX_FRAME_BYTES = 64 << 20
 MAX_PUSH_BYTES = 64 << 10
@@ -94,6 +95,8 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     object_store_error: str | None = None
     is_api_busy: bool = False
     """See `ReplicatedLog.report_api_load`."""
+    bulk_byte_count: Counter | None = None
+    """Written to the current bulk connection to the recipient, without the frames' lengths."""
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):
@@ -158,7 +161,7 @@ class FrameError(Exception):
 
 def encode_frame(message: Message) -> bytes:
     body = msgspec.msgpack.encode(message)
-    return len(body).to_bytes(4, "big") + body
+    return len(body).to_bytes(LENGTH_BYTES, "big") + body
 
 
 async def read_frame(
@@ -170,7 +173,7 @@ async def read_frame(
 
     `count_bytes` gets the size of each part that arrives, since one frame can take seconds on a slow link.
     """
-    size = int.from_bytes(await reader.readexactly(4), "big")
+    size = int.from_bytes(await reader.readexactly(LENGTH_BYTES), "big")
     if size > max_bytes:
         raise FrameError(f"frame of {size} bytes exceeds the limit of {max_bytes}")
     parts: list[bytes] = []

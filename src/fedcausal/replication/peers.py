@@ -5,6 +5,7 @@ Only liveness and status reports depend on this module.
 """
 
 import asyncio
+import math
 import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping
@@ -34,6 +35,8 @@ RECHECK_SECONDS = 20.0
 _MAX_REPORT_COUNT, _REPORT_WINDOW_SECONDS = 4, 600.0
 # A peer that sends this many keepalives within `_STALL_SECONDS` is slow for lack of CPU time.
 _BUSY_KEEPALIVE_COUNT = 4
+# A link that was empty this recently delays no download. Its sender is slow, as under the load of 500 sites.
+_DRAINED_SECONDS = 1.25
 
 # Every link is also sampled with one chunk of filler, because an idle link shows no throughput.
 _SAMPLE_BYTES = 64 << 10
@@ -66,6 +69,8 @@ class PeerMonitor:
         self._keepalive_times: dict[str, deque[float]] = defaultdict(
             lambda: deque(maxlen=_BUSY_KEEPALIVE_COUNT)
         )
+        self._drained_times: dict[str, float] = defaultdict(lambda: -math.inf)
+        """By peer: when all the bulk data that it had sent was last seen to have arrived."""
         self._slow_rates: dict[str, float] = {}
         self._capped_ids: set[str] = set()
         self._recheck_time = 0.0
@@ -87,6 +92,9 @@ class PeerMonitor:
         self.record_control_message(peer_id)
         if presence.send_time is not None:
             self._clock_offsets[peer_id] = presence.send_time - now
+        sent_count = presence.bulk_byte_count
+        if sent_count is not None and sent_count <= self._transport.bulk_received_counts[peer_id]:
+            self._drained_times[peer_id] = self.clock
         if presence.echo_time is not None:
             self._round_trips[peer_id].append((self.clock, now - presence.echo_time))
 
@@ -227,6 +235,7 @@ class PeerMonitor:
             not peer_ids
             or byte_count > MAX_PROBE_BYTES
             or self._is_busy(leader_id)
+            or self.clock - self._drained_times[leader_id] < _DRAINED_SECONDS
             or (self.clock < expiry_time and byte_count > known_rate * PROBE_SECONDS)
             or (len(times) == times.maxlen and self.clock - times[0] < _REPORT_WINDOW_SECONDS)
         ):

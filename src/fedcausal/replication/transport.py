@@ -105,6 +105,9 @@ class Transport:
         """When each removed replica last tried to connect, by the monotonic clock."""
         self.received_byte_counts: Counter[str] = Counter()
         """By peer, on the bulk channel."""
+        self.bulk_sent_counts: Counter[str] = Counter()
+        self.bulk_received_counts: Counter[str] = Counter()
+        """Both are by peer, and in bytes since the bulk connection was opened."""
         self.incarnation_ids: dict[tuple[str, Channel], int | None] = {}
         """By peer and channel: the incarnation that opened the latest inbound connection."""
         self._config = config
@@ -188,14 +191,19 @@ class Transport:
         if writer.transport.get_write_buffer_size() > _MAX_BUFFERED_BYTES:
             writer.transport.abort()
         else:
-            writer.write(frames.encode_frame(message))
+            self._write_frame(peer_id, channel, message)
+
+    def _write_frame(self, peer_id: str, channel: Channel, message: Message) -> None:
+        self._outbound[peer_id, channel].write(frame := frames.encode_frame(message))
+        if channel == "bulk":
+            self.bulk_sent_counts[peer_id] += len(frame) - frames.LENGTH_BYTES
 
     async def send_bulk(self, peer_id: str, message: Message) -> None:
         """Send with flow control. Raises `OSError` if the peer is disconnected."""
         writer = self._outbound.get((peer_id, "bulk"))
         if writer is None or writer.is_closing():
             raise ConnectionError(f"replica {peer_id!r} is not connected")
-        writer.write(frames.encode_frame(message))
+        self._write_frame(peer_id, "bulk", message)
         await writer.drain()
 
     def _get_address(self, replica_id: str) -> str:
@@ -258,6 +266,8 @@ class Transport:
                 return
             _limit_retransmission(writer)
             self._outbound[peer_id, channel] = writer
+            if channel == "bulk":
+                self.bulk_sent_counts[peer_id] = 0
             with contextlib.suppress(OSError):
                 await reader.read(1)
         finally:
@@ -312,7 +322,9 @@ class Transport:
             self._register_inbound(peer_id, hello, writer)
 
             def count_bytes(byte_count: int) -> None:
-                self.received_byte_counts[peer_id] += byte_count if hello.channel == "bulk" else 0
+                if hello.channel == "bulk" and not writer.is_closing():
+                    self.received_byte_counts[peer_id] += byte_count
+                    self.bulk_received_counts[peer_id] += byte_count
 
             try:
                 while True:
@@ -334,6 +346,8 @@ class Transport:
             self._inbound[key].transport.abort()
             self._handler.handle_disconnect(peer_id)
         self._inbound[key], self.incarnation_ids[key] = writer, hello.incarnation_id
+        if hello.channel == "bulk":
+            self.bulk_received_counts[peer_id] = 0
         self._announced_addresses[peer_id] = hello.address
         self.update_peers(self._logged_addresses)
         if key in self._redial_events:

@@ -1,7 +1,7 @@
-"""Twenty downloads at 10 Mbit/s during a search, with the leader killed halfway, must not collapse the cluster.
+"""Twenty downloads at 10 Mbit/s during a search, with the leader killed halfway, must all succeed.
 
-All succeed with at most 1.3 times their bytes, in twice the links' time, and with three bundles of temporary
-space on a replica. Only the kill causes an election, no site is recorded as offline, and within 10 s of the last
+They take at most 1.3 times their bytes, twice the links' time, and three bundles of temporary space on a
+replica. Only the kill causes an election, no site is recorded as offline, and within 10 s of the last
 download a write is as fast as before. With --control, no replica is killed.
 """
 
