@@ -285,9 +285,20 @@ class AdjustmentFinder:
         return ""
 
     def _is_valid_set(self, problem: AdjustmentProblem, given: int, pair: int) -> bool:
-        """The exports decide whether an estimate conditions on the selectors, so both cases must be valid."""
-        conditioned = given | self._find_selectors(given | pair) & problem.candidates
-        return not any(map(problem.find_open_path, {given, conditioned}))
+        return self._find_reached_nodes(problem, given, pair) is not None
+
+    def _find_reached_nodes(self, problem: AdjustmentProblem, given: int, pair: int) -> int | None:
+        """Return the variables that open walks from the exposure reach, or None if `given` is invalid.
+
+        The exports decide whether an estimate conditions on the selectors, so both cases must be valid.
+        """
+        reached = 0
+        for nodes in {given, given | self._find_selectors(given | pair) & problem.candidates}:
+            path, own_reached = problem.search_walks(nodes)
+            if path:
+                return None
+            reached |= own_reached
+        return reached
 
     def _find_permitted_covariates(self, candidates: int, pair: int) -> int:
         permitted_names = set(self._list_names(candidates | pair))
@@ -344,9 +355,15 @@ class AdjustmentFinder:
         def count_records(node: int) -> int:
             return sum([record_count for held, record_count in sites if held >> node & 1])
 
+        reached = self._find_reached_nodes(problem, given, pair)
+        assert reached is not None
         for node in sorted(iterate_members(given), key=count_records):
-            if self._is_valid_set(problem, given & ~(1 << node), pair):
-                given &= ~(1 << node)
+            smaller = given & ~(1 << node)
+            # Dropping a variable that no walk reaches opens none, unless its selectors leave the set too.
+            if not (reached | self._selected_nodes) >> node & 1:
+                given = smaller
+            elif (smaller_reached := self._find_reached_nodes(problem, smaller, pair)) is not None:
+                given, reached = smaller, smaller_reached
         return given
 
     def _list_sites(self, nodes: int) -> tuple[str, ...]:

@@ -254,6 +254,10 @@ class AdjustmentProblem:
 
     def find_open_path(self, given: int) -> list[int] | None:
         """Return a non-causal walk from x to y that `given`, a subset of `candidates`, may leave open."""
+        return self.search_walks(given)[0]
+
+    def search_walks(self, given: int) -> tuple[list[int] | None, int]:
+        """Return `find_open_path`. If that is None, also return the variables that open walks reach."""
         graph, x, y = self._graph, self._x, self._y
         # Every variable of an open path is an ancestor of x, of y or of a given variable.
         allowed = self._ancestors & ~(1 << x)
@@ -266,7 +270,7 @@ class AdjustmentProblem:
         for walk, nodes in queue:
             origin = walk[-1]
             if nodes >> y & 1:
-                return [*walk, y]
+                return [*walk, y], 0
             for node in iterate_members(nodes & unfinished):
                 as_collider = ~graph.tails[node] if opened >> node & 1 else 0
                 as_noncollider = 0 if given >> node & 1 else -1
@@ -280,4 +284,4 @@ class AdjustmentProblem:
                     queue.append(((*walk, node), successors))
                 untaken[node] = steps & ~successors
                 unfinished ^= (not untaken[node]) << node
-        return None
+        return None, sum(1 << node for node in untaken)

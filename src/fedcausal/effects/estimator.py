@@ -115,7 +115,7 @@ class EffectEstimator:
     def _read_search_effects(self, scope: Scope, max_count: int) -> list[Effect]:
         # Without covariates the moments are exact, and a family would have to remove all of its own.
         if _describe_obstacle(scope):
-            return self.families.estimate_effects(scope)[:max_count]
+            return self.families.estimate_effects(scope.question)[:max_count]
         return self.moments.estimate_effects(scope, max_count)
 
     def answer_questions(
@@ -145,7 +145,7 @@ class EffectEstimator:
             given = tuple(names - {question.exposure})
             candidate = EffectQuestion(question.exposure, question.outcome, given)
             try:
-                if given and self.families.estimate_effects(find_scope(self.consortium, candidate)):
+                if given and self.families.estimate_effects(candidate):
                     return f". The effect given {join_some_names(candidate.given)} is free"
             except EffectRefusedError:
                 continue

@@ -33,10 +33,10 @@ from fedcausal.effects.family_projection import (
 from fedcausal.effects.fit_records import Contrast, Estimand
 from fedcausal.effects.hidden_records import bound_merged_scores
 from fedcausal.effects.meta_analysis import Array
-from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, list_responses
+from fedcausal.effects.models import Exposure, Response, Scope, build_exposure, find_scope, list_responses
 from fedcausal.effects.newton_step import ScoreEquations, compute_mean_products, stack_equations
 from fedcausal.effects.reporting import CohortEstimate, build_effects
-from fedcausal.effects.results import Effect, is_ratio
+from fedcausal.effects.results import Effect, EffectQuestion, is_ratio
 from fedcausal.protocol.family_queries import (
     Family,
     FamilyQuery,
@@ -62,7 +62,7 @@ _OWN_CURVATURE_SHARE = 0.5
 _INDIRECT_BIAS_SHARE, _CURVED_BIAS_SHARE = 0.15, 0.25
 # Of families times cohorts, at about 200 kB each.
 _CACHED_SYSTEM_COUNT = 2000
-_MIN_CACHED_FAMILY_COUNT, _CACHED_FIT_COUNT = 4, 1024
+_MIN_CACHED_FAMILY_COUNT, _CACHED_FIT_COUNT, _CACHED_QUESTION_COUNT = 4, 1024, 16
 
 
 class _Location(NamedTuple):
@@ -92,6 +92,8 @@ class FamilyEstimator:
             sum(len(site.cohorts) for site in consortium.roster.sites), 1
         )
         self._read_family = lru_cache(max(family_count, _MIN_CACHED_FAMILY_COUNT))(self._load_family)
+        # An explanation often asks one question for the edge, for its adjustment, and to suggest a set.
+        self._get_effects = lru_cache(_CACHED_QUESTION_COUNT)(self._compute_effects)
         self._fit_functions = lru_cache(_CACHED_FIT_COUNT)(partial(fit_functions, consortium))
 
     def load_answers(self) -> None:
@@ -127,9 +129,13 @@ class FamilyEstimator:
         )
         return list(dict.fromkeys(sets))
 
-    def estimate_effects(self, scope: Scope) -> list[Effect]:
+    def estimate_effects(self, question: EffectQuestion) -> list[Effect]:
         """Return an empty list if no stored family answers the question."""
-        question, outcome_subgroups = scope.question, self._consortium.list_subgroups(scope.question.outcome)
+        return list(self._get_effects(question))
+
+    def _compute_effects(self, question: EffectQuestion) -> list[Effect]:
+        scope = find_scope(self._consortium, question)
+        outcome_subgroups = self._consortium.list_subgroups(question.outcome)
         if question.by or any(subgroup not in outcome_subgroups for subgroup in scope.subgroups):
             return []
         response, *others = list_responses(scope)
