@@ -197,6 +197,12 @@ def test_independent_causes_of_two_effects_are_not_adjacent(seed):
     assert find_errors(case, search_case(case, (100_000,) * 3, seed).graph).keys() <= {"unresolved"}
 
 
+def test_small_sites_together_refute_the_error_of_two_large_ones():
+    case = create_assay_case(2)
+
+    assert "false" not in find_errors(case, search_case(case, (300_000,) * 2 + (6000,) * 6).graph)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other site can contradict the effect")
 def test_error_at_the_only_sites_with_power_gives_no_edge():
     case = create_assay_case(2)

@@ -52,6 +52,11 @@ class Record(NamedTuple):
     def is_significant(self) -> bool:
         return self.effect > parameters.INDEPENDENT_Z * self.error
 
+    @property
+    def is_discounted(self) -> bool:
+        """A minority of the sites shows the effect, and the others together contradict it."""
+        return self.is_significant and self.misfit == self.effect
+
 
 Steps = Generator[list[Request], list[Record], Result]
 
