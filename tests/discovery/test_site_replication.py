@@ -284,3 +284,17 @@ def test_set_that_cancels_the_mean_of_differing_slopes_separates_no_edge():
     case = Case(generate_columns, f"{FORK} x>mediator mediator>y x>y")
 
     assert "missed" not in find_errors(case, search_case(case, (60_000,) * 8).graph)
+
+
+def test_contrast_without_an_effect_at_some_sites_leaves_the_edge():
+    """A family tests one contrast at a time. The other sites have their effect in another contrast."""
+
+    def generate_columns(rng, row_count, site_index):
+        wards = rng.integers(0, 4, row_count)
+        effects = np.array([0.5, -0.5, 0, 0] if site_index < 4 else [0, 0, 0.1, -0.1])
+        return {"ward": wards, "y": add_noise(rng, effects[wards])}
+
+    case = Case(generate_columns, "ward>y", {"ward": ("categorical", 4)})
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("ward",), ("y",))))
+
+    assert find_errors(case, search_case(case, (40_000,) * 6, settings=settings).graph) == {}
