@@ -107,7 +107,7 @@ causes of nearly all sampled graphs, and the z-score with which the pair could r
 The effect given the earlier end's causes was built into the product. It gave 1.07% with 16.5% false pairs at 40 variables, against 1.16% with 16.1%, and nearly doubled the false pairs of win95pts. It was removed.
 **The guess that better features would meet both limits was wrong.** At 300 variables, 20 of the 24 missed edges had only a moment test, whose error is two to four times that of a family. Only the plan can change that.
 
-So the limit now follows the study. The probabilities of the separated pairs add up to the expected number of missed edges, and the limit falls from 0.06 to 0.035 while that sum exceeds 0.5% of the notable edges.
+Until release 0.10.0 the limit followed the study. It is constant again, and [a rule for tests without power](tests-without-power.md) replaces it. The probabilities of the separated pairs add up to the expected number of missed edges, and the limit falls from 0.06 to 0.035 while that sum exceeds 0.5% of the notable edges.
 Each cell has the clear edges `separated` and the false `unresolved` pairs, in percent.
 
 | Limit | 40, run | 40, quarterly | 120, run | 120, quarterly | 300, run | 300, quarterly |

@@ -131,7 +131,6 @@ def test_season_in_20_years_of_data_gives_no_false_claim(seed):
     assert list_false_claims(case, search_case(case, (100_000,) * 3, seed).graph) == {}
 
 
-@mark_open("the season is within the noise of the profiles, so no test has its shape")
 def test_season_in_sparse_variables_of_a_small_study_is_not_separated():
     case = create_sparse_season_case()
     assert list_false_claims(case, search_case(case, (8000,) * 3).graph) == {}

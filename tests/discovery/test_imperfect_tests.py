@@ -132,19 +132,7 @@ def test_restored_edge_completes_the_separating_set_of_another_pair():
     assert {edge.source + edge.target for edge in search_linear_model("abcde", effects).edges} == set(effects)
 
 
-@pytest.mark.parametrize(
-    "scale",
-    [
-        pytest.param(
-            0.05,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no sampled order sees an edge of 0.0025"
-            ),
-        ),
-        0.1,
-        0.2,
-    ],
-)
+@pytest.mark.parametrize("scale", [0.05, 0.1, 0.2])
 def test_weak_edge_that_persists_given_the_parents_is_kept(scale):
     """The effect of a on b is under twice the margin, and vanishes given their common effect c."""
     effects = {"ab": scale**2, "ac": scale, "bc": scale, "dc": 0.3, "ec": 0.3, "fa": 0.2, "gb": 0.2}

@@ -52,6 +52,8 @@ def find_separating_challenge(evidence: Evidence, pair: Pair) -> Test | None:
         bound = remainder + parameters.BIAS_SHARE * test.lack_of_fit
         # Even a cancellation would hide no notable edge.
         is_small = abs(first.effect) + 2 * remainder < doubt * parameters.MAX_SMALL_EFFECT * notable_effect
+        # An added member can be a common effect, which cancels a weak edge of its own causes.
+        is_small &= first.verdict != Verdict.DEPENDENT or not test.key.given > first.key.given
         is_tight = bound < min(own_limit * abs(first.effect), notable_effect)
         if test.verdict == Verdict.INDEPENDENT and (is_tight or is_small):
             tests.append(test)

@@ -25,7 +25,14 @@ def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_])
     probable of those pairs stay separated, while their probabilities add up to the limit.
     """
     x, y, verdicts, effects, errors, _, _ = evidence.test_columns
-    is_underpowered, notable_effects = np.zeros(len(x), np.bool_), evidence.summary.notable_effects[x, y]
+    # A season within the noise of the profiles is in no test.
+    undetected_effects, notable_effects = (
+        evidence.summary.undetected_effects,
+        evidence.summary.notable_effects[x, y],
+    )
+    is_underpowered = is_separated & (
+        np.maximum(undetected_effects[x, y], undetected_effects[y, x]) > parameters.MAX_UNDETECTED_EFFECT
+    )
     # The probabilities are calibrated on additive effects. Their sum overstates the misses of tables.
     if evidence.tester.has_tables:
         return is_underpowered
@@ -41,5 +48,5 @@ def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_])
     probabilities += _DENSITY_RATIO * edge_count / len(x) * np.minimum(errors[rows] / units[rows], 1) ** 2
     values = np.sort(probabilities)
     kept_count = values.cumsum().searchsorted(max(_MAX_MISSED_SHARE * edge_count, _MAX_MISSED_COUNT))
-    is_underpowered[rows] = probabilities >= np.append(values, np.inf)[kept_count]
+    is_underpowered[rows] |= probabilities >= np.append(values, np.inf)[kept_count]
     return is_underpowered

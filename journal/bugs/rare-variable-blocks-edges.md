@@ -1,0 +1,16 @@
+# A rare condition that one site releases left strong edges unresolved
+
+**Found by** tracing why [200 small sites](../tests-without-power.md#why-200-small-sites-confirm-so-little) confirm few edges.
+
+**Symptom.** With 1,000 variables, 210 pairs were `unresolved` only because no site held them with a possible separator. 209 were true edges.
+
+**Cause.** A condition of 2% passes the count gate only at the largest site, which lacks a third of the variables. `check_unobserved_variables` took each correlation that no site measures to be as large as 1, so one such condition could explain every edge among those variables.
+
+**Fix.** An unmeasured correlation is at most what the prevalences allow: the Fréchet bound for two binary variables, and a shift of 3 standard deviations for one.
+With 200 variables at 200 sites, 14.8% of the clear edges are `adjacent` instead of 13.2%, and none is false.
+
+**Rejected.** Treating such a condition as hidden, like one that no site releases, would confirm all 209 edges, and the false one.
+
+**Cost.** None in the other studies.
+
+**Test.** `test_rare_condition_of_another_site_leaves_a_strong_edge_adjacent` in `tests/accuracy/test_low_power.py`.
