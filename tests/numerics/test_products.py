@@ -12,6 +12,7 @@ from fedcausal.numerics.products import (
     MAX_MAGNITUDE,
     MAX_ROW_COUNT,
     add_gram,
+    add_rectangle_and_scale,
     count_gram_sums,
     limit_row_count,
     list_gram_indices,
@@ -45,6 +46,29 @@ def copy_rows(tile, bitmap, selection, copies):
     copy_selected_rows(tile, copies, selection.rows, selection.counts)
 
 
+@numba.njit
+def scale_columns(tile, sums):
+    add_rectangle_and_scale(tile, (0, 1, 2), (3, 4, 5, 6), 3, TILE_ROW_COUNT, sums)
+
+
+def check_scaling(factors):
+    """The four scaled columns have every value within MAX_MAGNITUDE, and are overwritten."""
+    tile, sums = allocate_tile(7), np.zeros(8, np.int64)
+    values = tile[:7, :TILE_ROW_COUNT]
+    values[:2] = np.random.default_rng(3).integers(-MAX_MAGNITUDE, MAX_MAGNITUDE, (2, TILE_ROW_COUNT))
+    values[2], values[3:] = (
+        factors,
+        np.resize(np.arange(-MAX_MAGNITUDE, MAX_MAGNITUDE + 1), (4, TILE_ROW_COUNT)),
+    )
+    original = values.astype(np.int64)
+
+    scale_columns(tile, sums)
+
+    np.testing.assert_array_equal(sums, (original[:2] @ original[3:].T).ravel())
+    np.testing.assert_array_equal(values[3:], np.floor(original[3:] * original[2] / 2**15 + 0.5))
+    return original[3:], values[3:]
+
+
 def check_gram(column_count, max_magnitude, row_count):
     tile, sums = allocate_tile(1 + column_count), np.zeros(count_gram_sums(column_count) + 16, np.int64)
     values = tile[:, :row_count]
@@ -71,8 +95,16 @@ def test_gram_is_exact_for_the_most_rows_at_the_largest_magnitude(column_count):
     check_gram(column_count, MAX_MAGNITUDE, MAX_ROW_COUNT)
 
 
-def test_gram_is_exact_without_vector_extensions(tmp_path):
-    code = "from tests.numerics.test_products import check_gram; check_gram(70, 2047, 1024)"
+def test_scaling_rounds_to_the_nearest_integer_and_ties_upward():
+    check_scaling(np.arange(TILE_ROW_COUNT) * 32)
+
+
+def test_largest_factor_keeps_every_value():
+    np.testing.assert_array_equal(*check_scaling(2**15 - 1))
+
+
+def test_gram_and_scaling_are_exact_without_vector_extensions(tmp_path):
+    code = "from tests.numerics.test_products import *; check_gram(70, 2047, 1024); check_scaling(2**14)"
     options = {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": "", "NUMBA_CACHE_DIR": str(tmp_path)}
     subprocess.run([sys.executable, "-c", code], env=os.environ | options, check=True)
 

@@ -1,7 +1,7 @@
 """Exact sums of products of int16 columns, at the speed of the processor's paired multiply-add.
 
 That instruction (pmaddwd or vpdpwssd on x86) does twice the work of a float32 one, and no BLAS offers it.
-The code is portable LLVM IR, so other CPUs give the same integers. See journal/integer-gram.md.
+Other CPUs give the same integers. See journal/integer-gram.md.
 """
 
 import functools
@@ -29,7 +29,7 @@ Sums = NDArray[np.int64]
 
 # The most rows of one call, and the largest magnitude with which half of them sum to an int32.
 MAX_ROW_COUNT, MAX_MAGNITUDE = 1024, 2047
-# A block multiplies two or four left columns by this many right columns.
+# A block multiplies one, two or four left columns by this many right columns.
 BLOCK_WIDTH = 4
 # The sums of a block stay in registers, of which AVX2 has 16.
 _LEFT_COUNT = 4 if REGISTER_LANE_COUNT == 32 else 2
@@ -66,8 +66,9 @@ def _get_words(builder: Any, column: Any, row: Any) -> Any:
 
 def _add_totals(builder: Any, slots: Sequence[Any], sums: Any, offset: Any) -> None:
     """Add the sum of the lanes of each of `slots` to `sums`, from `offset` on."""
-    for start in range(0, len(slots), _TOTALS.count):
-        total = _sum_vectors(builder, [builder.load(slot) for slot in slots[start : start + _TOTALS.count]])
+    vectors = [*map(builder.load, slots), *[_ZERO_SUMS] * (-len(slots) % _TOTALS.count)]
+    for start in range(0, len(vectors), _TOTALS.count):
+        total = _sum_vectors(builder, vectors[start : start + _TOTALS.count])
         target = builder.gep(sums, [builder.add(offset, _INT64(start))])
         target = builder.bitcast(target, _TOTALS.as_pointer())
         builder.store(builder.add(builder.load(target, align=8), total), target, align=8)
@@ -169,9 +170,11 @@ def add_gram(tile: Tile, first_column: int, column_count: int, start: int, stop:
             add_rectangle(tile, left, right, start, stop, sums, offset + BLOCK_WIDTH * (row - column))
             row += 4
         while row < end:
-            add_rectangle(
-                tile, (row, row + 1), right, start, stop, sums, offset + BLOCK_WIDTH * (row - column)
-            )
+            first_sum = offset + BLOCK_WIDTH * (row - column)
+            if row + 1 < end:
+                add_rectangle(tile, (row, row + 1), right, start, stop, sums, first_sum)
+            else:
+                add_rectangle(tile, (row,), right, start, stop, sums, first_sum)
             row += 2
         offset += BLOCK_WIDTH * (row - column)
 

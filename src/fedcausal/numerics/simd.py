@@ -1,7 +1,7 @@
 """SIMD types for kernels: `LANE_COUNT` values of float32 or of uint16 that stay in registers.
 
-Every operation is one IEEE or integer operation for each lane, in portable LLVM IR, so results have the
-same bits on any processor. A scalar operand is converted and broadcast. Nothing checks array bounds.
+Every operation is one IEEE or integer operation for each lane, so results have the same bits on any
+processor. A scalar operand is converted and broadcast. Nothing checks array bounds.
 """
 
 import math
@@ -22,6 +22,14 @@ from fedcausal.numerics.kernels import CPU_FEATURES
 REGISTER_LANE_COUNT = 32 if "+avx512bw" in CPU_FEATURES else 16
 LANE_COUNT = 2 * REGISTER_LANE_COUNT
 CACHE_LINE_SIZE = 64
+# pmulhrsw, which LLVM does not derive from portable code.
+_ROUNDED_PRODUCT_NAME = (
+    "llvm.x86.avx512.pmul.hr.sw.512"
+    if "+avx512bw" in CPU_FEATURES
+    else "llvm.x86.avx2.pmul.hr.sw"
+    if "+avx2" in CPU_FEATURES
+    else None
+)
 
 # The annotation of a value of either type.
 Lanes = Any
@@ -144,14 +152,24 @@ def _truncate_floats(builder: Any, values: Any) -> Any:
 
 
 def emit_rounded_product(builder: Any, first: Any, second: Any) -> Any:
-    """Return the nearest integers to `first * second / 2**14`, of int16 lanes with `first` under 2**12."""
+    """Return `(first * second + 2**14) >> 15` for the int16 lanes of one or two registers."""
     count = first.type.count
-    wide_type = ir.VectorType(ir.IntType(32), count)
-    ones = ir.Constant(first.type, [1] * count)
-    scaled = builder.shl(first, ir.Constant(first.type, [3] * count))
-    products = builder.mul(builder.sext(scaled, wide_type), builder.sext(second, wide_type))
-    high_halves = builder.trunc(builder.lshr(products, ir.Constant(wide_type, [16] * count)), first.type)
-    return builder.ashr(builder.add(high_halves, ones), ones)
+    if not _ROUNDED_PRODUCT_NAME:
+        wide_type = ir.VectorType(ir.IntType(32), count)
+        products = builder.mul(builder.sext(first, wide_type), builder.sext(second, wide_type))
+        products = builder.add(products, ir.Constant(wide_type, [2**14] * count))
+        return builder.trunc(builder.ashr(products, ir.Constant(wide_type, [15] * count)), first.type)
+    if count > REGISTER_LANE_COUNT:
+        halves = (
+            emit_rounded_product(
+                builder, *(shuffle_lanes(builder, item, item, lanes) for item in (first, second))
+            )
+            for lanes in (range(count // 2), range(count // 2, count))
+        )
+        return shuffle_lanes(builder, next(halves), next(halves), range(count))
+    function_type = ir.FunctionType(first.type, [first.type] * 2)
+    function = cgutils.get_or_insert_function(builder.module, function_type, _ROUNDED_PRODUCT_NAME)
+    return builder.call(function, [first, second])
 
 
 _define_operator(operator.add, ir.IRBuilder.fadd)
@@ -169,6 +187,7 @@ select_larger = _create_binary(_select_first(">"), FLOAT_LANES)
 
 # These lanes hold int16 in two's complement. The product gives the lower 16 bits.
 multiply_low = _create_binary(ir.IRBuilder.mul, SHORT_LANES)
+add_saturated = _create_binary(_call_llvm("sadd.sat", _SHORTS), SHORT_LANES)
 multiply_rounded = _create_binary(emit_rounded_product, SHORT_LANES)
 
 

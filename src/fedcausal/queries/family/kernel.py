@@ -41,6 +41,7 @@ from fedcausal.numerics.simd import (
     CACHE_LINE_SIZE,
     LANE_COUNT,
     Lanes,
+    add_saturated,
     allocate_aligned,
     broadcast_float,
     compute_square_roots,
@@ -254,8 +255,8 @@ def _multiply_factors(terms: NDArray[np.void], tile: Tile, row_count: int) -> No
     for term in terms:
         column, left, right = term.column, term.left, term.right
         for row in range(0, row_count if left >= 0 else 0, LANE_COUNT):
-            # ROOT_UNIT is 8 times PRODUCT_DIVISOR.
-            scaled = multiply_low(load_shorts(tile, (right, row)), 8)
+            # `multiply_rounded` divides by 16 times PRODUCT_DIVISOR.
+            scaled = multiply_low(load_shorts(tile, (right, row)), 16)
             store_lanes(tile, (column, row), multiply_rounded(load_shorts(tile, (left, row)), scaled))
 
 
@@ -370,3 +371,6 @@ def _weigh_records(
     store_lanes(tile, (_WEIGHT_COLUMN, row), weight * MAX_INTEGER)
     root = compute_square_roots(weight * variance * (np.float32(1) / model.max_variance))
     store_lanes(tile, (_ROOT_COLUMN, row), root * ROOT_UNIT)
+    # `multiply_rounded` divides by 2 ROOT_UNIT. For values within MAX_INTEGER, 2**15 - 1 acts like 2**15.
+    roots = load_shorts(tile, (_ROOT_COLUMN, row))
+    store_lanes(tile, (_ROOT_COLUMN, row), add_saturated(roots, roots))
