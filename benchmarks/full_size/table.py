@@ -42,10 +42,11 @@ def estimate_limits(layout):
 
 def measure_shares(counters, started_at, finished_at, link_bytes_per_second):
     """Return the cores' shares that computed and that waited for a disk, and the link's busier direction."""
-    _, busy, disk, ticks, received, sent = (
+    _, busy, disk, ticks, *byte_counts = (
         np.diff(np.interp([started_at, finished_at], counters[:, 0], column))[0] for column in counters.T
     )
-    link_share = max(received, sent) / (finished_at - started_at) / link_bytes_per_second
+    # A tunnel's bytes also pass the interface under it, so the busiest interface counts.
+    link_share = max(byte_counts) / (finished_at - started_at) / link_bytes_per_second
     return np.array([busy / max(ticks, 1), disk / max(ticks, 1), link_share])
 
 

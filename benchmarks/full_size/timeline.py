@@ -37,13 +37,12 @@ def read_spans(trial_directory):
 
 
 def read_counters():
-    """Return the time, the ticks that are busy, waiting for a disk and in all, and the bytes in and out."""
+    """Return the time, the ticks that are busy, waiting for a disk and in all, and each interface's bytes."""
     user, nice, system, idle, disk, *others = map(int, Path("/proc/stat").read_text().split()[1:9])
     busy = user + nice + system + sum(others)
-    # A tunnel's bytes also pass the interface under it, so the busiest interface counts.
     rows = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    received, sent = (max(int(row[index]) for row in rows if row[0] != "lo") for index in (1, 9))
-    return [time.time(), busy, disk, busy + disk + idle, received, sent]
+    byte_counts = [int(row[index]) for row in rows if row[0] != "lo" for index in (1, 9)]
+    return [time.time(), busy, disk, busy + disk + idle, *byte_counts]
 
 
 def sample_counters(trial_directory):
