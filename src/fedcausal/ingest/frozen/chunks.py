@@ -69,7 +69,7 @@ def read_chunks(
     Stops before the first chunk that is unreadable or altered. All the work is one call without the
     interpreter lock: handing the lock over for every chunk made 8 threads slower than one.
     """
-    buffer = np.empty(int(locations[:, 1].sum()), np.uint8)
+    buffer = allocate_array((int(locations[:, 1].sum()),), np.uint8)
     layouts = np.zeros(len(locations), LAYOUT_DTYPE)
     valid_count = _read_chunks(descriptor, locations, is_discrete, buffer, layouts)
     return PackedBlock(row_count, layouts[:valid_count], [buffer])

@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -26,15 +25,6 @@ _DICTIONARY_READABLE_ENCODINGS = frozenset(
 # A ParquetFile is not thread-safe, and opening a wide one costs more than decoding a column of a block.
 # Each thread keeps only the last one open, so that thousands of parts do not exhaust file descriptors.
 _last_opened = threading.local()
-
-
-def _read_ahead(tables: Iterator[pa.Table]) -> Iterator[pa.Table]:
-    """Keep Arrow's threads decoding while the caller writes a block."""
-    with ThreadPoolExecutor(1) as pool:
-        future = pool.submit(next, tables, None)
-        while (table := future.result()) is not None:
-            future = pool.submit(next, tables, None)
-            yield table
 
 
 class ParquetPart:
@@ -72,7 +62,7 @@ class ParquetPart:
                 yield RowRange(start, row_count, partial(self._read_row_groups, groups))
                 start += row_count
         else:
-            for table in _read_ahead(self._stream_tables(column_indices, BLOCK_ROW_COUNT)):
+            for table in self._stream_tables(column_indices, BLOCK_ROW_COUNT):
                 yield RowRange(start, table.num_rows, partial(self._select_columns, table))
                 start += table.num_rows
 
