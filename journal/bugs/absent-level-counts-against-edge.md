@@ -1,13 +1,15 @@
-# Open: sites that lack a level count against its effect
+# Sites that lacked a level or a period counted against its effect
 
 **Found by** an independent test, by a model.
 
-**Symptom.** One of four wards shifts y by 0.6 deviations, and 4 of 8 sites of 80,000 records have no such ward. For 9 of 10 seeds the edge is `unresolved` with support 0.2, because "some show the dependence and others exclude it". No site excludes it. Release 0.10.0 has the edge as `adjacent` for all 10, so this came with the [replication check](../site-replication.md).
+**Symptom.** One of four wards shifts y by 0.6 deviations, and 4 of 8 sites have no such ward. For 9 of 10 seeds the edge was `unresolved`, because "some show the dependence and others exclude it". So was the effect of a period that half of the sites' dates do not reach.
+Release 0.10.0 had both as `adjacent`, so this came with the [replication check](../site-replication.md).
 
-**Cause.** A family test has one cell for each site. A site without the level still gets an estimate there, of about 0, so `minority_odds` counts it as a site without the effect. If each site lacks another ward, the moment test raised the same objection for 2 of 4 seeds; that was not traced.
+**Cause.** A site without the level or the period has an estimate near 0, or lacks the polynomials that show the effect. Both counted as a site without the effect.
 
-**Fix.** None yet. A site that lacks the levels with most of the tested contrast should have no estimate.
+**Fix.** `independence/value_ranges.py` omits such sites from a test, if two or more sites show the effect, all of those have the level or the period, and no site that has it excludes the effect.
+A first version also omitted them from the moment tests of categorical variables. That hid the sign that a separating set lacks the level's only sites, and separated 8 true edges in 140 studies.
 
-**Test.** `test_effect_of_a_level_that_half_of_the_sites_lack_is_adjacent` in `tests/accuracy/test_open_site_differences.py` is an expected failure.
+**Cost.** An artefact at exactly the sites with a level or a period looks like its effect. A level of one site alone still gives `unresolved`. Continuous variables other than dates are not compared, since their units may differ.
 
-**A period too.** Since [the fix for nonlinear artefacts](nonlinear-artefact-of-one-site.md), an effect within a period that half of the sites' dates do not reach is `unresolved`, for 3 of 3 seeds. That fix stays, since its bug gave a false edge. `test_effect_of_a_period_that_half_of_the_sites_lack_is_adjacent` is an expected failure.
+**Test.** `tests/accuracy/test_site_ranges.py`.

@@ -1,13 +1,13 @@
-# Open: a large site's wrong export leaves false edges after the site withdraws
+# A large site's wrong export left false edges after the site withdrew
 
 **Found by** an independent test, by a model (`withdrawal_leaves_false_edges.py`).
 
-**Symptom.** A site with 80% of the records has two swapped columns, and withdraws after the first search. The other five sites' graph has 3 or 4 false `adjacent` edges with full support (2 of 2 seeds).
-A new run on their records has none, and neither has the cluster if the export was right. With the coordinator's steps in one process, a site with 57% of the records left none.
+**Symptom.** A site with 80% of the records has two swapped columns, and withdraws after the first search. The other five sites' graph had 3 or 4 false `adjacent` edges with full support. A new run on their records has none.
 
-**Cause.** A family has at most 6 products, and the wrong records chose them, so it lacks the one that joins the pair. All five sites have answered that family. The pair is therefore in `covered_pairs`,
-`check_missing_families` skips it, and the moment test confirms it.
+**Cause.** The wrong records had chosen the family's terms, so it could not test the product that joins the pair. All five sites had answered that family. So `check_missing_families` skipped the pair, and the moment test confirmed it.
 
-**Fix.** None yet. A family of a plan whose sources have mostly left should exclude only the products that it has. How many true edges that leaves `unresolved` is not measured.
+**Fix.** If sites with over a fifth of a plan's source records have left, its families count only with the products of the pair's three strongest common causes. Otherwise the pair is treated like one without a family.
 
-**Test.** `test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge` in `tests/discovery/test_plan_histories.py` is an expected failure.
+**Cost.** In 7 histories with a wrong export, 0 to 4 of the 9 true edges are `unresolved` until the next plan. With a right export, none is (2 seeds).
+
+**Test.** `test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge`.

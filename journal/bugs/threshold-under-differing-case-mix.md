@@ -1,11 +1,16 @@
-# Open: two effects of a threshold are adjacent if the sites differ
+# Two effects of a threshold were adjacent if the sites differ
 
 **Found by** an independent test, by a model.
 
-**Symptom.** x and y both rise by 1.5 deviations where z exceeds a threshold, at 8 sites of 80,000 records. With equal sites the pair is `unresolved`. If the sites' means of z span 2.3 deviations, or their thresholds do, it is `adjacent` with an effect of about 0.055 and support 1. Each variant held for 4 of 4 seeds. Release 0.10.0 has the same edge. Two binary treatments with thresholds by site give the same edge.
+**Symptom.** x and y both rise by 1.5 deviations where z exceeds a threshold, at 8 sites of 80,000 records. If the sites' means of z span 2.3 deviations, or their thresholds do, the pair was `adjacent` with an effect of about 0.055.
 
-**Cause.** Not traced. The learned shapes leave a part of the step at every site, so all sites replicate the remainder, and the lack of fit does not cover it.
+**Cause.** A family measures its lack of fit by refits of the pooled sums. Each site has its own polynomials, so those of a step have other signs at each site, and cancel in the pool. The lack of fit was 0.013, against 0.12 at equal sites.
 
-**Fix.** None yet.
+**Fix.** The variance between the sites of a conditioner's high polynomials in each end adds to the lack of fit (`PolynomialPool.measure_site_curves`). With degrees 5 to 8 alone, sites of 25,000 records kept the false edge, because they release none.
+There degrees 3 and 4 count. The pair is `unresolved` in 12 settings from 15,000 to 300,000 records a site, with two seeds each, and also for binary effects.
 
-**Test.** `test_effects_of_a_threshold_get_no_edge` in `tests/accuracy/test_open_site_differences.py` has two expected failures.
+**Cost.** One of 1,332 clear edges in four clinical studies, together with the other changes of that commit.
+
+**Still open.** With a step of 3 deviations at sites of 10,000 records, the pair is `adjacent` even at equal sites. The order puts z last, and the moment test given z has a bias bound of a third to a half of its bias.
+
+**Test.** `test_effects_of_a_threshold_get_no_edge`. `test_effects_of_a_large_step_at_small_sites_get_no_edge` is an expected failure.
