@@ -61,7 +61,62 @@ With all of this release's fixes, `run` on `consortium` seed 811 (12 sites, 120 
 
 The rules that omit one outlying site, and that discount a minority in a moment test, stay. They keep artefacts out of the parent sets and the plan, which the checks do not touch.
 
+## Second round
+
+The tuning seeds were 1-80 and 501-560. Their answers and plans were stored, so one search took 2 s. A wide stepwise search around each of their about 13,000 dependent pairs was stored too, and rules were compared on those records.
+The 30 false edges were too few to choose among rules, so about 1,800 false pairs that other checks had stopped counted as further examples.
+
+| Kind, among the 12 false edges of seeds 1-80 | Count | Cause |
+|---|---|---|
+| A common cause or mediator that few sites record is missing from the set | 6 | A set without power had the typical effect 0 and ended the stepwise search, or the pair skipped the rules for differing slopes, because few sites cannot show a heterogeneity |
+| A mismeasured neighbour is missing from the set | 3 | The same, or its remainder was significant |
+| A weak effect that one large site shows | 3 | Nothing asked for a second site |
+
+| 140 tuning studies | False `adjacent` | Clear `adjacent` | Clear `separated` | Wrong marks | `unresolved` without an edge |
+|---|---|---|---|---|---|
+| Before | 30 (0.28%) | 91.8% | | | |
+| The search's loss has the error; no limit on the pair's heterogeneity; one added neighbour; weak effects | 11 of 10,569 | 92.6% | 11 | 23 of 13,541 | 10,250 |
+| Less strict for weak effects at two sites or with levels; [separations](#separations-at-several-sites) | 13 of 10,626 | 93.1% | 7 | 23 of 14,029 | 5,763 |
+| Remainders given added common neighbours, and one rule that was then dropped | 9 of 10,566 | 92.6% | 8 | 23 of 13,940 | 5,769 |
+
+| Seeds 401-440, never tuned on | False `adjacent` | Clear `adjacent` | Clear `separated` | Wrong marks | `unresolved` without an edge |
+|---|---|---|---|---|---|
+| Before, on the same answers and plans | 12 of 3,022 (0.40%) | 91.9% | 0 | 1 of 3,978 | 2,836 |
+| After | 7 of 3,056 (0.23%) | 93.3% | 0 | 1 of 4,166 | 1,642 |
+
+So the tuning seeds overstate the gain: they lost two thirds of their false edges, and the others two fifths. The rows also include this release's other changes of the method.
+
+| Rejected | False edges removed | Clear edges lost, of 11,214 |
+|---|---|---|
+| Odds above 1 given the best set, with any number of added neighbours (the earlier rule) | 2 | 170 |
+| A dominant path in any best set, from a ratio of 3 | 5 | 230 |
+| Any set whose typical effect is under a fifth | 4 | 469 of 9,066 |
+| A family's effect under 3 times its lack of fit | 2 | 19, and an edge beside local waves |
+| Any effect under 0.015 | 2 | 7, and every weak edge of a very large study |
+| A moment test alone, if no sampled graph has the edge | 1 | 7, and the edges of a season with opposite phases |
+| Sites that together contradict the effect given any nearby set | 1 | 64 |
+
+### Separations at several sites
+
+The `unresolved` pairs without an edge were as many as the true edges. Most are joined at a few sites by a mismeasured member of the deciding set, or lack a cause because the order is wrong. Often another set leaves no effect at any site.
+If slopes differ, a cancellation cannot hold at several sites at once. So `site_separations.py` searches for such a set. The counts are from 58 studies, with 4,111 such pairs and 386 `unresolved` true edges.
+
+| A set with a bound under 0.05 and no significant site | Pairs without an edge | True edges |
+|---|---|---|
+| Among the challenges, at 3 sites | 627 | 6 |
+| From a stepwise search, at 3 sites | 2,013 | 40 |
+| The same without categorical ends, at 2 sites | 1,962 | 7 |
+| The same at 3 sites (chosen; an end with levels needs all of the pair's sites) | 1,600 | 1 |
+| The same at 4 sites | 1,205 | 0 |
+
+It adds a third to the tests of such a study, which is about what the other changes of this round saved. A study with equal slopes does not run it.
+
 ## What remains
 
-Of the 7 false edges in seeds 201-240, five have a mismeasured variable in the true separating set, and two omit a cause that few sites record. No test can find an error that all sites with power share:
-`test_error_at_the_only_sites_with_power_gives_no_edge` is expected to fail. The wrong marks mostly lie at variables that few sites hold.
+The false edges of the tuning seeds have four causes. A mismeasured variable is in the true separating set, at most of the sites with power. A cause is recorded at two or three sites. A site's own ward effects or date leave more than the lack of fit. Or the order reverses a variable that few sites hold, which also gives most wrong marks.
+
+**An error at all sites with power cannot be found.** Let a and b be effects of z, and let z* be z with an error at the large sites. Given z*, a and b are dependent there. With normal variables, a second model has a direct edge from a to b at all sites, no error, and exactly the same distribution at the large sites.
+The two models differ only in the small sites' answers. If those have no power, any rule that withholds the edge in the first model withholds it in the second. Asking for more sites with power only moves the boundary: a study with two large sites then confirms no edge beside a strong path.
+With two sites of 300,000 records and six small ones, no false edge remains from 6,000 records a small site, and one or two of three remain at 2,000 to 3,000 (one seed). `test_error_at_the_only_sites_with_power_gives_no_edge` is expected to fail.
+
+The remaining `unresolved` pairs mostly have a dependence at a minority of the sites given every set. An edge that only those sites have would give the same answers. About 6% are pairs with a date, whose shapes the pooled matrix only predicts for a categorical variable.
