@@ -40,4 +40,4 @@ On 4 cores, 419 of 500 sites were online after 6 minutes, because the idle sites
 At the start of each round, TLS handshakes took 20% to 45% of the replicas' event loops, the sites' connection timeout of 3 s expired, and the peers reported the leader as slow. Its successor then got 500 new connections.
 That happened twice while the sites enrolled, and four times in the search's first 150 s. The summaries took 59 s. The sites shared their machines with other work, and the run was ended before its publication.
 
-No fix was tried. Handshakes in another thread or process, session resumption, and keeping a site's second connection open between rounds are the candidates.
+[many-connections](many-connections.md) has the fix.

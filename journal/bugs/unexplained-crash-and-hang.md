@@ -12,3 +12,7 @@ Neither has a test, because neither has a known trigger.
 
 **Stacks.** Sites and workers now write their stacks on a fatal signal, as replicas did, and all three do so on `SIGUSR1`. A replica sends that signal to a stalled worker before it kills it.
 A test that runs for 14 minutes writes its stacks too. Neither fault is explained. Test: `tests/runtime/test_stack_dumps.py`.
+
+**An abort at exit.** `site approve` once ended with SIGABRT after it had succeeded. A process that opens a site's connection and exits within 30 ms aborted in 2 of 260 runs, once with "FATAL: exception not rethrown".
+The interpreter ends daemon threads wherever they are, and these were in TLS handshakes. Attempts now attach their socket before the handshake, and an `atexit` handler aborts them and waits for at most 2 s.
+None of 801 runs then aborted. Test: `test_exit_ends_the_handshake_of_a_daemon_thread`. A replica has no such threads, so this does not explain its crash.

@@ -1,0 +1,50 @@
+# 500 sites without an election
+
+## Problem
+
+At 500 sites a healthy leader was [deposed at the start of each round](large-networks.md#500-sites). We blamed TLS handshakes. They were one of five causes, and each fed the others.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| Idle polls. One takes the leader about 1.4 ms, and each site sent one a second | The idle leader of 160 sites used 0.3 cores | The leader asks for polls of up to 2.5 s, so that it gets about 150 to 200 a second. A site's timeouts grow in proportion |
+| A site's second connection expired between rounds, and its retry after 3 s opened another | The earlier profile | Polls alternate between two connections. A handshake may take as long as its request, up to 8 s |
+| An iteration of the event loop handled every ready socket, and a commit needs a dozen iterations | The code | Clients' sockets are in a nested selector, and 8 get their turn in each iteration. The sites' clock stops while they wait |
+| A probe of the API that waited 3 s deposed the leader | "Its API port does not respond" | A replica that accepts connections and serves 20 requests a second tells its peers, which then do not name it. Slow probes overlap, so that it keeps accepting some |
+| Followers blamed the link for segments that the leader had not sent yet | "2420 kB/s", after the changes above | The leader reports the bytes that it has written. A link that was empty within the last 1.25 s is not compared |
+
+The last cause was ours. The keepalive that excuses a busy leader is sent only during long iterations, and those had become short.
+
+Three more came from reading the code, and were not timed alone. While an analyst read, the sites' writes were paced one by one for up to 12 ms each, which is 6 s for 500; a write now waits at most 0.5 s.
+The listener scanned all connections at each accept. And a replica that started with a soft limit of 1,024 descriptors kept only 512 connections; it now raises that limit.
+
+## Measurements
+
+| Load | Before | After |
+|---|---|---|
+| 500 real sites in 26 processes on 32 quiet cores, 24 variables. Each run was ended after 58 s, during the summaries. Alternating runs, before the last fix of the table | 2, 0 and 1 elections; 189, 64 and 375 failed requests | No election and no failed request in three runs |
+| 160 real sites on 2 cores, the leader on a quarter of a core, to the publication, one run each | 1 election, 1,305 new connections, 111 s | No election, 536 new connections, 118 s |
+| The summaries of 500 scripted sites with 100 variables, the leader on a third of a core | | An election in both runs without the last two refinements, and none in the run with them. Polls were up to 6.4 s late |
+
+The new connections include the replicas' probes. In the second row, both versions recorded some healthy sites as offline in at least one run. Forty sites shared each starved process there, and the cause was not traced.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Starting one or two of the sites' writes in each iteration, so that polls pass them | The summaries of 500 sites took 11.1 and 7.7 s with one, 14.5 and 7.3 s with two, and 7.6 and 7.9 s without. The latest poll was 1.1 s late, against 1.1 and 1.5 s. Not kept |
+| Clearing a busy peer's probe history | A leader whose port failed under load would be named after 6 s in place of 3. The history is now only masked |
+| Handshakes in another thread, or session resumption | Not built. Kept connections need neither |
+
+## Where a round's time goes
+
+A commit costs the leader's process 3 to 6 ms, and a site needs two for each batch. The profile is flat: no function has over 9%.
+So the summaries of 500 sites need 4 to 12 s of the leader, and those of 40 sites up to 1 s.
+
+**The summaries' limit of 0.7 s was wrong.** Those of `consortium` have 30 MB at 40 sites and 300 variables. They are noisy floats, and zlib saves 13%.
+Every replica must receive all of them, so uploads to three replicas would gain only if the replicas had a second link among themselves. At 100 Mbit/s they take 2.4 s.
+
+**A round's query is now compressed.** It has 135 to 306 kB at 300 variables, and zlib reduces it to about a quarter in 1 to 4 ms. The leader's link carries it to all sites at once, before any can compute.
+By the bytes, that saves 0.9 to 1.3 s of a search with 40 sites at 100 Mbit/s. It was not timed on such a link. A site bounds the decompressed size, as it does that of any response.
+
+**The grace period stays.** A site may return for 20 s, so no graph without it can be published earlier. A search with failures therefore ends 20 s after the last death, and only faster rounds before that death shorten it.
+A death during the summaries also costs about 4 s, because the first plan may not be committed without the site until it has been silent for 5 s. Deriving that plan during those seconds is untried.
