@@ -34,7 +34,7 @@ def test_each_bit_of_a_subset_toggles_all_features_of_one_variable():
 def test_shift_is_the_change_of_the_covariance_if_a_variable_joins_or_leaves():
     given, base = {1, 4}, condition_exactly([7, 8], [1, 4])
 
-    shifts = measure_shifts(MATRIX, np.arange(10), np.array([1, 4, 7, 8]))
+    shifts = measure_shifts(MATRIX, np.arange(10), np.array([1, 4, 7, 8]), np.arange(9))
 
     expected = [condition_exactly([7, 8], sorted(given ^ {item}))[0, 1] - base[0, 1] for item in range(7)]
     np.testing.assert_allclose(shifts[:7] * np.sqrt(base.diagonal().prod()), expected, atol=1e-12)

@@ -85,21 +85,38 @@ def regress_features(
 
 
 @compile_kernel
-def measure_shifts(matrix: Matrix, starts: NDArray[np.int64], indices: NDArray[np.int64]) -> Matrix:
-    """Return by variable the change in the partial correlation of the last two of `indices`, if each of its
-    features joins or leaves the others. Variable v has the features `starts[v]` to `starts[v + 1]`.
+def measure_shifts(
+    matrix: Matrix, starts: NDArray[np.int64], indices: NDArray[np.int64], variables: NDArray[np.int64]
+) -> Matrix:
+    """Return for each of `variables` the change in the partial correlation of the last two of `indices`, if
+    each of its features joins or leaves the others. Variable v has features `starts[v]` to `starts[v + 1]`.
     """
-    count, x, y = len(indices) - 2, indices[-2], indices[-1]
-    precisions, slopes, changes, covariances = regress_features(matrix, indices, count)
-    for feature in range(len(changes)):
-        changes[feature] = -covariances[0, feature] * covariances[1, feature] / max(changes[feature], 1e-6)
-    for row in range(count):
-        changes[indices[row]] = slopes[row, x] * slopes[row, y] / precisions[row]
-    shifts, scale = np.zeros(len(starts) - 1), np.sqrt(covariances[0, x] * covariances[1, y])
-    for variable in range(len(shifts)):
+    count, size = len(indices) - 2, len(indices)
+    for variable in variables:
+        size += starts[variable + 1] - starts[variable]
+    features, stop = np.empty(size, np.int64), len(indices)
+    for row in range(stop):
+        features[row] = indices[row]
+    for variable in variables:
         for feature in range(starts[variable], starts[variable + 1]):
-            shifts[variable] += changes[feature]
-        shifts[variable] /= scale
+            features[stop], stop = feature, stop + 1
+    # The regression reads only the rows of `indices`, and the diagonal.
+    block = np.empty((size, size))
+    for row in range(size):
+        for column in range(size if row < len(indices) else 0):
+            block[row, column] = matrix[features[row], features[column]]
+        block[row, row] = matrix[features[row], features[row]]
+    precisions, slopes, changes, covariances = regress_features(block, np.arange(len(indices)), count)
+    for column in range(len(indices), size):
+        changes[column] = -covariances[0, column] * covariances[1, column] / max(changes[column], 1e-6)
+        for row in range(count):
+            if features[row] == features[column]:
+                changes[column] = slopes[row, count] * slopes[row, count + 1] / precisions[row]
+    shifts, stop = np.zeros(len(variables)), len(indices)
+    for index, variable in enumerate(variables):
+        for _ in range(starts[variable], starts[variable + 1]):
+            shifts[index], stop = shifts[index] + changes[stop], stop + 1
+        shifts[index] /= np.sqrt(covariances[0, count] * covariances[1, count + 1])
     return shifts
 
 

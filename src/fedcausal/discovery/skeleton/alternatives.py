@@ -182,7 +182,7 @@ def _search_subsets(
     positions = test.positions if test.positions[0] < starts[x + 1] - starts[x] else (0, test.positions[1])
     effect = test.effect or 1e-9
     # A shift of -1 removes the effect.
-    shifts = (compute_shifts(summary, x, y, given, positions)[optional] / effect).tolist()
+    shifts = (compute_shifts(summary, x, y, given, optional, positions) / effect).tolist()
     ranks = sorted((rank for rank, shift in enumerate(shifts) if shift < -_MIN_SHIFT), key=shifts.__getitem__)
     toggles = tuple(optional[rank] for rank in ranks[:_MAX_TOGGLE_COUNT])
     predictions = _predict_sets(summary, x, y, given, toggles, tuple(sampled), positions)

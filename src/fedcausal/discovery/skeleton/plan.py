@@ -66,13 +66,14 @@ def plan_regressions(
 def _select_required(
     summary: Summary, child: int, given: frozenset[int], x: int, test: Test
 ) -> frozenset[int]:
-    biases = np.abs(compute_shifts(summary, x, child, given))
+    members = sorted(given)
+    biases = np.abs(compute_shifts(summary, x, child, given, members))
     if summary.can_censor[x, child] and summary.is_event[child]:
         # Without a risk factor the hazard falls over time, so the rate depends on the length of follow-up.
-        biases = biases + _FRAILTY_RATIO * measure_effect_norms(summary, child, given) ** 2
-    biases = biases * (1 - summary.observed_shares[child])
-    variables = sorted(given, key=lambda variable: (biases[variable], variable))
-    is_required = np.cumsum(biases[variables]) > parameters.MAX_IMPUTED_SHARE * max(
+        biases = biases + _FRAILTY_RATIO * measure_effect_norms(summary, child, given)[members] ** 2
+    biases = biases * (1 - summary.observed_shares[child].take(members))
+    ranks = biases.argsort(kind="stable")
+    is_required = biases[ranks].cumsum() > parameters.MAX_IMPUTED_SHARE * max(
         abs(test.effect), 3 * min(test.error, 0.01)
     )
-    return frozenset(variable for variable, flag in zip(variables, is_required, strict=True) if flag)
+    return frozenset(map(members.__getitem__, ranks[is_required].tolist()))

@@ -97,7 +97,9 @@ def rank_toggles(
     is_toggle[[x, y, *summary.inputs]] = False
     reduced = given.difference(np.flatnonzero(is_common & is_toggle).tolist())
     [toggles] = is_toggle.nonzero()
-    changes = np.maximum(*(np.abs(compute_shifts(summary, x, y, item)[toggles]) for item in (given, reduced)))
+    changes = np.maximum(
+        *(np.abs(compute_shifts(summary, x, y, item, toggles.tolist())) for item in (given, reduced))
+    )
     # A common neighbour is a likelier cause of an extra edge than a member, and that than another neighbour.
     priorities = (4 * is_common + 2 * (is_given | is_common) + is_neighbour)[toggles]
     return toggles[np.lexsort((-changes, -priorities))].tolist()

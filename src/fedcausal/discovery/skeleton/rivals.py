@@ -179,7 +179,7 @@ def is_witness(summary: Summary, test: Test, variable: int) -> bool:
     x, y, given, _ = test.key
     if test.verdict != Verdict.INDEPENDENT:
         return False
-    shift = compute_shifts(summary, x, y, given)[variable]
+    [shift] = compute_shifts(summary, x, y, given, [variable]).tolist()
     return bool(abs(shift) > abs(test.effect) + parameters.DEPENDENT_Z * test.error + test.lack_of_fit)
 
 

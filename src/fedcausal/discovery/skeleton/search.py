@@ -152,5 +152,5 @@ def _has_parents(evidence: Evidence, regression: Regression, pair: Pair, max_z_s
     if not (omitted := sorted(given - regression.variables)):
         return True
     starts, _, errors = summary.correlations
-    shift = np.abs(compute_shifts(summary, x, y, given)[omitted]).sum()
+    shift = np.abs(compute_shifts(summary, x, y, given, omitted)).sum()
     return bool(shift < max_z_score * errors[starts[x], starts[y]])

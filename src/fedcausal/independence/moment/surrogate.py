@@ -53,23 +53,32 @@ def measure_correlation_norm(
 
 
 def compute_shifts(
-    summary: Summary, x: int, y: int, given: frozenset[int], positions: tuple[int, int] = (0, 0)
+    summary: Summary,
+    x: int,
+    y: int,
+    given: frozenset[int],
+    variables: Iterable[int],
+    positions: tuple[int, int] = (0, 0),
 ) -> Floats:
-    """Return, by variable, how the pair's partial correlation changes if the variable joins or leaves
-    `given`.
+    """Return how the pair's partial correlation changes if each of `variables` joins or leaves `given`.
 
     The residual variances are held fixed. The shift of a variable with several features is the sum of theirs.
     """
-    return _compute_shifts(summary, x, y, given, positions)
+    return _compute_shifts(summary, x, y, given, tuple(variables), positions)
 
 
 @cache_results
 def _compute_shifts(
-    summary: Summary, x: int, y: int, given: frozenset[int], positions: tuple[int, int]
+    summary: Summary,
+    x: int,
+    y: int,
+    given: frozenset[int],
+    variables: tuple[int, ...],
+    positions: tuple[int, int],
 ) -> Floats:
     starts, conditioners = summary.correlations.starts, summary.list_rows(sorted(given))
     indices = np.array([*conditioners, starts[x] + positions[0], starts[y] + positions[1]])
-    return measure_shifts(summary.get_matrix(y, x), starts, indices)
+    return measure_shifts(summary.get_matrix(y, x), starts, indices, np.array(variables, np.int64))
 
 
 def predict_subsets(
