@@ -188,6 +188,26 @@ def check_derived_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                 yield Finding((x, derived), UnresolvedReason.DERIVED_PATH, keys, derived)
 
 
+def check_late_derived_rivals(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """The order puts a derived variable after a neighbour of its main input, whose edge it could replace.
+
+    Its inputs then separate it from that neighbour without any measurement.
+    """
+    summary = evidence.summary
+    for (x, y), challenges in evidence.open_challenges.items():
+        edge = evidence.tests[x, y]
+        for test in challenges if edge.verdict == Verdict.DEPENDENT else ():
+            for derived in sorted(test.key.given - edge.key.given):
+                if (
+                    summary.main_inputs.get(derived) == x
+                    and not summary.is_binary(derived)
+                    and (y, derived) in evidence.tests
+                    and not evidence.knowledge.must_precede[y, derived]
+                    and summary.is_fixed(derived, (separation := evidence.tests[y, derived]).key.given)
+                ):
+                    yield Finding((y, derived), UnresolvedReason.SUBSTITUTE, (separation.key, test.key), x)
+
+
 def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """An earlier neighbour of a main input may be an effect of the derived variable, which no family
     tests.
@@ -247,6 +267,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_block_rivals,
     check_derived_separators,
     check_derived_causes,
+    check_late_derived_rivals,
     check_derived_variables,
     check_derived_effects,
     check_selectors,
