@@ -10,7 +10,13 @@ Unless stated, figures are seconds of single runs on 4 cores of a Zen 5 machine 
 
 ## The result
 
-RESULT
+Three alternating runs of `wide`, on stored answers. The new code also has the array and kernel work on the search of the same day, and its changes to the method. It precedes the last row of the next table.
+
+| | b117a665 | 818ee826 |
+|---|---|---|
+| First round | 97, 77, 75 | 53, 41, 39 |
+| Second round | 27, 23, 25 | 17, 15, 10 |
+| Peak memory, GB | 7.5-7.7 | 8.2 |
 
 ## What each change gained
 
@@ -27,6 +33,7 @@ RESULT
 | The candidates of a round are ranked as arrays | `wide`, round 1, without the regressions | 2.0 | 0.1 |
 | A feature is validated once for each query, and not for each family | `wide`, building a round | 1.45 | 0.7-0.9 |
 | The subgroups' matrices are repaired in parallel, beside the orders | `wide`, before the first test | 3.5 | Not measured alone |
+| `compute_shifts` regresses only the variables that its caller reads (2 cores; `registry` did not change) | `wide`, round 2; search | 21; 38 | 16; 34 |
 
 The prefetch changed nothing measurable at 300 variables. A swap there finds its cost in the cache, and the profile has no instruction with over 6% of the samples.
 
@@ -62,7 +69,7 @@ When all summaries upload over one full link, they complete at about the same ti
 |---|---|
 | Tridiagonalization in one pass for each step, in place of two | 0.33 to 0.29 s at 1,335 features, and no gain at 563. It was removed |
 | A caller that computes beside all threads of its pool | On 4 cores, 8 chains ran as 5 and then 3. A map now has at most the pool's number of threads |
-SHIFTS| Forking the learned shapes or the regressions of each child | Not built. Pickling a query's features changes its bytes, because omitted defaults are compared by identity. Forking 4 children also takes 0.1 s, which is what those loops take at 300 variables |
+| Forking the learned shapes or the regressions of each child | Not built. Pickling a query's features changes its bytes, because omitted defaults are compared by identity. Forking 4 children also takes 0.1 s, which is what those loops take at 300 variables |
 | Starting the moment tests beside the refinement chain | Not built. It could hide about 0.2 s of 3, and a search that samples its own orders would count the extra tests |
 
 ## What remains
