@@ -24,6 +24,7 @@ The listener scanned all connections at each accept. And a replica that started 
 | 500 real sites in 26 processes on 32 quiet cores, 24 variables. Each run was ended after 58 s, during the summaries. Alternating runs, before the last fix of the table | 2, 0 and 1 elections; 189, 64 and 375 failed requests | No election and no failed request in three runs |
 | 160 real sites on 2 cores, the leader on a quarter of a core, to the publication, one run each | 1 election, 1,305 new connections, 111 s | No election, 536 new connections, 118 s |
 | The summaries of 500 scripted sites with 100 variables, the leader on a third of a core | | An election in both runs without the last two refinements, and none in the run with them. Polls were up to 6.4 s late |
+| 500 scripted sites with 8 variables and 40 ms round trips, the leader on one core, to the publication, one run | | 55 s, with no election and no site recorded as offline |
 
 The new connections include the replicas' probes. In the second row, both versions recorded some healthy sites as offline in at least one run. Forty sites shared each starved process there, and the cause was not traced.
 
@@ -32,8 +33,12 @@ The new connections include the replicas' probes. In the second row, both versio
 | Attempt | Result |
 |---|---|
 | Starting one or two of the sites' writes in each iteration, so that polls pass them | The summaries of 500 sites took 11.1 and 7.7 s with one, 14.5 and 7.3 s with two, and 7.6 and 7.9 s without. The latest poll was 1.1 s late, against 1.1 and 1.5 s. Not kept |
+| No client's turn for three iterations after a peer's message, so that followers' reads wait less (`experiments/peer_priority.patch`) | With five replicas and 40 raw connections at the leader, it served 1,069 to 1,375 reads a second against 2,099 to 2,398, probably since each quorum round covered fewer reads. A follower's read took 13 to 15 ms either way. Not kept |
 | Clearing a busy peer's probe history | A leader whose port failed under load would be named after 6 s in place of 3. The history is now only masked |
 | Handshakes in another thread, or session resumption | Not built. Kept connections need neither |
+
+**Reads.** In that last setting, the code before these changes served 1,572 to 2,343 reads a second, and a follower's read took 14 to 21 ms. Afterwards it was 2,269 to 2,584, and 13 to 15 ms.
+Those are three alternating runs each on a busy machine, so they show only that the turns cost nothing. Reads of 200 analysts were not measured again. Fewer, larger quorum rounds are the next thing to try.
 
 ## Where a round's time goes
 

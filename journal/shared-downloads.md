@@ -32,4 +32,8 @@ Three replicas on 3 cores that ran other tests too, each sending at 5 Mbit/s thr
 | 20 downloads, with the leader killed halfway | Not run | None failed in one run of 98 s; 146 MB for 5.7 MB, 1.3 times. One election, after the kill, and no traceback |
 | 60 clients that stop reading (`downloads_copy_bundle_without_limit.py`) | 552 MB of temporary files, 60 copies | 10 MB, one copy |
 
+Later, `twenty_downloads_with_killed_leader.py` ran 20 downloads at 10 Mbit/s during a search. None failed; they took 1.08 times their bytes, 1.5 times the links' time and one bundle of temporary space.
+Only the kill caused an election, no site was recorded as offline, and writes were as fast as before 0.5 s after the last download.
+The checker's profile `mixed`, seed 1202, passed with four full replica disks while 20 more clients kept downloading on loopback. It imitates a full disk by a file size limit.
+
 The server's and the client's changes were measured only together. Not measured: a bundle of full size, separate machines, downloads during a first search, and a volume that really fills. The tests simulate the last.
