@@ -224,6 +224,15 @@ def test_leader_of_many_sites_asks_for_longer_polls(cluster, create_site, monkey
     assert get_poll_duration() == messages.MAX_POLL_DURATION
 
 
+@pytest.mark.xfail(strict=True, reason="only polls, heartbeats and chunks show that a site is connected")
+def test_site_whose_charge_arrives_while_its_polls_time_out_is_connected(cluster, create_site):
+    site = create_site()
+    site.send_offer()
+    site.charge_answers(*compute_count_answer(site))
+    service = cluster.nodes[cluster.find_leader_id()].get_leader().site_service
+    assert service.queues[site.name].is_connected(service.clock.get_time())
+
+
 def test_corrupt_messages_never_cause_a_server_error(cluster, create_site):
     site = create_site()
     site.send_offer()

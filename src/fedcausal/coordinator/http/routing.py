@@ -69,6 +69,8 @@ MAX_UPLOAD_COUNT = 8
 _FORWARDED_HEADER = "Fedcausal-Forwarded"
 # On a forwarded request: its `preceding_write_number`. On the response: the leader's last write.
 _WRITE_NUMBER_HEADER = "Fedcausal-Write-Number"
+# Also for the handshake, whose retry would add to the load of a busy leader. An election ends the wait.
+_FORWARDING_TIMEOUT = httpx.Timeout(30.0, connect=8.0)
 # In whole seconds.
 _OVERLOAD_RETRY_DELAY = 1
 
@@ -303,7 +305,9 @@ async def _forward_request(
         encoding="latin-1",
     )
     forwarding = asyncio.create_task(
-        node.peer_client.request(request.method, url, content=body, params=parameters, headers=headers)
+        node.peer_client.request(
+            request.method, url, content=body, params=parameters, headers=headers, timeout=_FORWARDING_TIMEOUT
+        )
     )
     # A paused or unreachable leader would otherwise hold the request for the client's whole timeout.
     change = asyncio.create_task(
