@@ -18,6 +18,15 @@ Three alternating runs of `wide`, on stored answers. The new code also has the a
 | Second round | 27, 23, 25 | 17, 15, 10 |
 | Peak memory, GB | 7.5-7.7 | 8.2 |
 
+Three alternating runs of `fedcausal run --seed 1`, on `consortium` with 3 million rows and seed 77. A cell has its `planning` phase, which is both derivations with their commits.
+
+| Machine | b117a665 | 8efdd3b0 |
+|---|---|---|
+| 32 idle cores | 8.7, 9.0, 7.7 | 5.7, 5.3, 5.1 |
+| 4 cores of the busy machine | 12.2, 9.7, 10.0 | 7.3, 6.0, 6.9 |
+
+The goal of 4 s is missed. On the idle cores the search fell from 3.3-3.8 s to 2.2-2.3 s, which includes the gain of its precomputation. A run with `--fault-seed 3` gave the bytes of the graph without faults.
+
 ## What each change gained
 
 | Change | Study and part | Before | After |
