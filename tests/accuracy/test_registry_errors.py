@@ -11,6 +11,7 @@ from fedcausal.simulation.reference import ONE_OFF_NOISE_PLAN, PooledSites, run_
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, search_case
 from tests.accuracy.test_clinical_shapes import draw_binary, get_status
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 # Variables, sites and rows.
 SMALL_SIZE, MEDIUM_SIZE = (40, 8, 200_000), (50, 8, 3_000_000)
@@ -75,3 +76,19 @@ def test_effect_of_a_threshold_of_egfr_is_neither_adjacent_to_creatinine_nor_sep
 
     assert get_status(graph, "creatinine", "drug") != "adjacent"
     assert get_status(graph, "egfr", "drug") != "separated"
+
+
+@mark_open_bug("every sampled order puts a common effect first, and given it the edge cancels")
+def test_bound_covers_an_effect_that_a_wrong_order_cancels():
+    separations = search_registry(1308, SMALL_SIZE).separated
+    bounds = [item.effect_upper for item in separations if (item.x, item.y) == ("dx_000", "sex")]
+    # The true partial correlation is 0.146.
+    check_promise(min(bounds, default=1) > 0.14, f"the separation has the bound {bounds}")
+
+
+@mark_open_bug(
+    "a direct effect of age cancels its path through egfr, so creatinine alone explains the records"
+)
+def test_effect_of_egfr_and_age_is_not_adjacent_to_creatinine():
+    status = get_status(search_registry(28), "creatinine", "event_004")
+    check_promise(status != "adjacent", "creatinine and event_004 are adjacent")
