@@ -15,13 +15,18 @@ from fedcausal.protocol.tester import Verdict
 
 
 def shows_curve_of_response(summary: Summary, test: Test) -> bool:
-    """The square of y has the product of any two of its causes, which may act on x without main effects."""
+    """The square of y has the squares and products of its causes, which may act on x without main effects.
+
+    If the effect is in a polynomial of x too, it may be the clipped tail of a common cause.
+    """
     x, y, _, regression = test.key
-    is_polynomial = test.is_nonlinear and test.positions[1] >= summary.bases[y].main_count
+    is_polynomial = (
+        test.is_nonlinear and not test.positions[0] and test.positions[1] >= summary.bases[y].main_count
+    )
     if regression is not None or test.verdict != Verdict.DEPENDENT or not is_polynomial:
         return False
     starts, matrix, _ = summary.correlations
     correlations = np.abs(np.delete(matrix[starts[y]], summary.list_rows([x, y])))
-    first, second = np.sort(np.append(correlations, [0, 0]))[-2:].tolist()
-    bias = math.sqrt(2) * first * second + parameters.MOMENT_BIAS_RATIO * test.lack_of_fit
+    second, first = np.sort(np.append(correlations, [0, 0]))[-2:].tolist()
+    bias = first * max(first, math.sqrt(2) * second) + parameters.MOMENT_BIAS_RATIO * test.lack_of_fit
     return abs(test.effect) > NOTABLE_CORRELATION + bias
