@@ -66,3 +66,5 @@ Neither method keeps the `unresolved` list short. A study has 59 to 394 such pai
 
 Small studies with differences that this generator lacks still gave false edges: [a threshold](bugs/threshold-under-differing-case-mix.md), and [a second analyzer at one site](bugs/nonlinear-cells-of-one-site.md), which commit 85d30a23 fixed.
 Seeds 9101 to 9104 ran again after that commit, in 63 to 75 s. They had 1 false edge of 937, no wrong mark of 1,298 and no `separated` clear edge. Of their 1,015 clear edges, 902 were `adjacent`, against 907 before.
+
+Seeds 9110 to 9112 ran once on commit bedd649a, after the [second round](site-replication.md#second-round). They had no false edge of 680, no wrong mark of 970 and no `separated` clear edge. Of their 691 clear edges, 653 were `adjacent`. Of their 327 `unresolved` pairs, 286 were no edge.
