@@ -57,6 +57,12 @@ The two changes of the second column landed together. Reading whole blocks took 
 
 An unusual record now exceeds the average one by more, so the [delay](answer-timing.md) adds 50 µs to the time for one record, for the moments and for the profiles. That is about 35 ms for a cohort.
 
+### Wide cohorts
+
+A deployed site with 17 million rows and about 900 variables took 90 µs a row on Zen 3. A record with a feature beyond 2,047 went to the dense kernel, and among 868 variables 80% of the records have one.
+The plan now writes such a feature as a sum of smaller terms, each with its own column, and adds their products at the end. Only scaled records remain dense.
+One block of such a site, with AVX2 on Zen 5, went from 64 to 11 µs a row in single runs. The deployed site was not run again.
+
 ### What stands in the way
 
 The Gram pass is 70% of the rest, and its additions of panel rows are the largest part: 520 loads of 64 bytes for each record, and 150 more for padding. `runs.add_block` in ns a row, as medians of interleaved calls:
@@ -96,5 +102,8 @@ What failed:
 
 Arrow's decoding is now half of the CPU time, about 1 µs a row on Zen 5, which alone is 7 s for 58 million rows. Creating a zstd context for each page is a sixth of that.
 The content digest takes 0.14 µs with AVX-512 and 0.33 with AVX2, which has no 64-bit multiplication. Going further needs our own Parquet decoder, or other cohort ids.
+
+A deployed snapshot of 58 million rows in one file took 65 s on Zen 3, against 76 s before, with an empty kernel cache and 46% of the cores busy. Warm snapshots of 1 million rows took 5 to 7 s there.
+Both are well above these benchmarks, and neither was profiled.
 
 CSV is bound by its one parsing thread, as [before](reading-exports.md#known-limits): 400,000 rows took 4.8 s before and 4.9 s after, in single runs on two cores. A file of 50,000 rows takes 1.4 s, mostly for the fixed checks.

@@ -66,8 +66,9 @@ def test_chunks_shrink_until_the_largest_features_fit_int32():
 
 
 @pytest.mark.parametrize("code", [3, 5])
-def test_records_with_features_beyond_a_run_are_summed_densely(code):
-    column = np.where(np.arange(256) == code, 9000, 1)
+@pytest.mark.parametrize("value", [2048, -4094, -4095, 9000])
+def test_features_beyond_a_run_are_summed_exactly(code, value):
+    column = np.where(np.arange(256) == code, value, 1)
     check_gram(lambda rng, shape: np.ones(shape) * (column if shape[0] == 2 else 1))
 
 

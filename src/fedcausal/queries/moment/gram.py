@@ -28,9 +28,6 @@ from fedcausal.queries.moment.run_plan import pack_totals, plan_runs
 from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.queries.sparse_codes import SparseReader, sum_squared_norms
 
-# Above any squared norm. It is added to that of a record with a feature that is too large for `runs`.
-_LARGE_FEATURE_FLAG = 2**48
-
 
 class FeatureReader:
     """A record's features are the intercept, then the rows of each variable's table, in order."""
@@ -78,10 +75,7 @@ class FeatureReader:
         max_magnitude = max(int(np.abs(table).max(initial=FEATURE_UNIT)) for table in self._tables)
         max_magnitude = math.ceil(max_magnitude * math.sqrt(bound.squared_norm / bound.threshold))
         chunk_size, gram_indices = limit_row_count(max_magnitude), list_gram_indices(self.feature_count)
-        flagged_norms = self._squared_norms.copy()
-        for norms, table in zip(flagged_norms, self._tables, strict=True):
-            norms[np.flatnonzero((np.abs(table) > runs.MAX_MAGNITUDE).any(axis=0))] += _LARGE_FEATURE_FLAG
-        needs_norms = bound.threshold < self.max_squared_norm or flagged_norms.max() >= _LARGE_FEATURE_FLAG
+        needs_norms = bound.threshold < self.max_squared_norm
         pair_count = len(self._missing_codes) * (len(self._missing_codes) + 1) // 2
 
         def sum_blocks(block_indices: Iterator[int]) -> NDArray[np.int64]:
@@ -92,14 +86,14 @@ class FeatureReader:
                 count_pairs(sparse, block.row_count, self._missing_codes, pair_counts)
                 norms, dense_block = np.zeros(block.row_count, np.int64), block
                 if needs_norms:
-                    norms = sum_squared_norms(sparse, block.row_count, flagged_norms)
+                    norms = sum_squared_norms(sparse, block.row_count, self._squared_norms)
                 if plan:
                     # The features of a scaled record are no lookups, so it needs the dense kernel.
                     rows = np.flatnonzero(norms > bound.threshold).astype(np.uint16)
                     runs.add_block(plan.program, sparse, block.row_count, rows, workspace)
                     dense_block, norms = block.select_rows(rows), norms[rows]
                 codes = self._encoder.encode_values(dense_block)
-                _add_block(codes, norms % _LARGE_FEATURE_FLAG, bound, lookups, chunk_size, tile, sums)
+                _add_block(codes, norms, bound, lookups, chunk_size, tile, sums)
             gram = sums[gram_indices]
             if plan and workspace:
                 gram += pack_totals(plan, workspace)

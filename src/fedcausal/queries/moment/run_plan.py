@@ -34,17 +34,17 @@ _ADDITION_COST, _VALUE_COST = 2.0, 150.0
 
 class RunPlan(NamedTuple):
     program: RunProgram
-    # For the intercept and each feature: its column.
+    # For the intercept and each term: its column, and the ascending index of its feature in the Gram matrix.
     columns: NDArray[np.intp]
+    feature_indices: NDArray[np.intp]
 
 
 def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -> RunPlan | None:
     """Return None if the dense kernel is faster on records like `sample`, which has up to half a chunk.
 
-    The kernel's codes must skip `choose_skipped_codes(sample)`, and it must omit each record that has a
-    feature beyond MAX_MAGNITUDE.
+    The kernel's codes must skip `choose_skipped_codes(sample)`.
     """
-    tables = [table.clip(-MAX_MAGNITUDE, MAX_MAGNITUDE) for table in tables]
+    tables, term_counts = zip(*map(_split_features, tables), strict=True)
     histograms = [np.bincount(codes) for codes in sample]
     run_counts = [-(-counts // RUN_LENGTH) for counts in histograms]
     skipped_codes = choose_skipped_codes(sample).tolist()
@@ -72,7 +72,20 @@ def plan_runs(tables: Sequence[NDArray[np.int16]], sample: NDArray[np.uint16]) -
     columns = [
         start + np.arange(width) for start, width in zip(starts[np.argsort(order)], widths, strict=True)
     ]
-    return RunPlan(program, np.concatenate([[widths.sum()], *columns]))
+    repeats = np.concatenate([[1], *term_counts])
+    return RunPlan(
+        program, np.concatenate([[widths.sum()], *columns]), np.arange(len(repeats)).repeat(repeats)
+    )
+
+
+def _split_features(table: NDArray[np.int16]) -> tuple[NDArray[np.int16], Integers]:
+    """Write each feature as a sum of *terms* within MAX_MAGNITUDE. Return those, and their counts."""
+    values = table.astype(np.int64)
+    counts = np.maximum(-(-np.abs(values).max(axis=1) // MAX_MAGNITUDE), 1)
+    terms = [
+        (row + index) // count for row, count in zip(values, counts, strict=True) for index in range(count)
+    ]
+    return np.array(terms, np.int16), counts
 
 
 def _build_program(
@@ -114,17 +127,28 @@ def _build_program(
 def pack_totals(plan: RunPlan, workspace: Workspace) -> NDArray[np.int64]:
     """Return the packed lower triangle of the Gram matrix of the records that were added to `workspace`."""
     baselines = plan.program.baselines.ravel().astype(np.int64)
-    return _pack_totals(plan.columns, baselines, workspace.column_sums.ravel(), workspace.totals)
+    return _pack_totals(
+        plan.columns, plan.feature_indices, baselines, workspace.column_sums.ravel(), workspace.totals
+    )
 
 
 @compile_kernel
 def _pack_totals(
-    columns: NDArray[np.intp], baselines: Integers, column_sums: Integers, totals: Integers
+    columns: NDArray[np.intp],
+    feature_indices: NDArray[np.intp],
+    baselines: Integers,
+    column_sums: Integers,
+    totals: Integers,
 ) -> Integers:
-    triangle = np.empty(len(columns) * (len(columns) + 1) // 2, np.int64)
+    triangle = np.zeros((feature_indices[-1] + 1) * (feature_indices[-1] + 2) // 2, np.int64)
     for first in range(len(columns)):
+        start = feature_indices[first] * (feature_indices[first] + 1) // 2
         for second in range(first + 1):
             row, column = max(columns[first], columns[second]), min(columns[first], columns[second])
             total = totals[column // PANEL_WIDTH, row, column % PANEL_WIDTH]
-            triangle[first * (first + 1) // 2 + second] = total + baselines[row] * column_sums[column]
+            # A feature's square has the product of two of its terms twice.
+            factor = 2 if first != second and feature_indices[first] == feature_indices[second] else 1
+            triangle[start + feature_indices[second]] += factor * (
+                total + baselines[row] * column_sums[column]
+            )
     return triangle
