@@ -7,6 +7,7 @@ import ssl
 import subprocess
 import sys
 import threading
+import tracemalloc
 
 import pytest
 
@@ -102,12 +103,24 @@ def test_response_size_is_limited_also_after_decompression(start_server):
     body = gzip.compress(bytes(10_000))
     assert fetch_compressed(body) == bytes(10_000)
     for invalid_body, cause in (
-        (gzip.compress(bytes(10**6)), "larger than 10000 bytes"),
+        (gzip.compress(bytes(10_001)), "larger than 10000 bytes"),
         (body[:-4], "truncated"),
         (b"corrupt", "DecodingError"),
     ):
         with pytest.raises(UnavailableError, match=cause):
             fetch_compressed(invalid_body)
+
+
+def test_compressed_response_never_expands_beyond_the_size_limit(start_server):
+    body = gzip.compress(bytes(10**8))
+    url, _ = start_server(200, body, [("Content-Encoding", "gzip")])
+    tracemalloc.start()
+    try:
+        with pytest.raises(UnavailableError, match="larger than"):
+            fetch_content([url], max_response_size=2 * len(body))
+        assert tracemalloc.get_traced_memory()[1] < 10**8 / 2
+    finally:
+        tracemalloc.stop()
 
 
 @pytest.mark.parametrize(
@@ -178,3 +191,26 @@ def test_exit_ends_the_handshake_of_a_daemon_thread():
                 assert connection.recv(1)
                 assert process.communicate()[0] == "ended\n"
             assert process.returncode == 0
+
+
+EXIT_HANDLER_SCRIPT = """
+import atexit, sys
+
+def send_request():
+    credential = Credential("analyst", "analyst", "token", "test", tuple(sys.argv[2:]), sys.argv[1])
+    connection = BalancedConnection(credential, 0, None, "")
+    print(run_in_background(lambda: connection.send_request("GET", "/")).result().text)
+
+# This runs after the handlers of the imports below.
+atexit.register(send_request)
+from fedcausal.transport.background import run_in_background
+from fedcausal.transport.balanced_connection import BalancedConnection, Credential
+"""
+
+
+@pytest.mark.skipif(sys.version_info[:2] == (3, 12), reason="Python 3.12 starts no thread at its exit")
+def test_exit_handler_of_the_program_can_send_requests(start_server):
+    urls = [start_server(200, b"result")[0] for _ in range(2)]
+    command = [sys.executable, "-c", EXIT_HANDLER_SCRIPT, AUTHORITY.certificate_pem, *urls]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert result.stdout == "result\n", result.stderr

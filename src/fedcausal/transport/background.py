@@ -1,10 +1,12 @@
 """Reusable daemon threads. Unlike an executor's, an abandoned one does not delay the process's exit."""
 
+import contextvars
 import os
 import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import partial
 from typing import Any, TypeVar
 
 _Result = TypeVar("_Result")
@@ -17,14 +19,17 @@ os.register_at_fork(after_in_child=_idle_queues.clear)
 
 
 def run_in_background(function: Callable[[], _Result]) -> Future[_Result]:
-    """A request in a new thread takes more CPU time. See journal/serving-analysts.md."""
+    """Run `function` with the caller's context variables.
+
+    A request in a new thread takes more CPU time. See journal/serving-analysts.md.
+    """
     try:
         jobs = _idle_queues.pop()
     except IndexError:
         jobs = queue.SimpleQueue()
         threading.Thread(target=_serve_jobs, args=(jobs,), daemon=True).start()
     future: Future[_Result] = Future()
-    jobs.put((function, future))
+    jobs.put((partial(contextvars.copy_context().run, function), future))
     return future
 
 

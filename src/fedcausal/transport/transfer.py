@@ -8,6 +8,7 @@ import socket
 import threading
 import time
 from contextlib import suppress
+from contextvars import ContextVar
 from typing import IO
 
 import httpx
@@ -23,6 +24,8 @@ _EXIT_TIMEOUT = 2.0
 # Those with a socket.
 _connected_attempts: set["Attempt"] = set()
 _is_exiting = threading.Event()
+# True for the program's remaining `atexit` handlers and their background calls, which the exit waits for.
+_is_exit_handler = ContextVar("is_exit_handler", default=False)
 os.register_at_fork(after_in_child=_connected_attempts.clear)
 
 
@@ -30,6 +33,7 @@ os.register_at_fork(after_in_child=_connected_attempts.clear)
 def _end_attempts() -> None:
     """The process can abort if the interpreter exits while a daemon thread is in OpenSSL or cryptography."""
     _is_exiting.set()
+    _is_exit_handler.set(True)
     for attempt in list(_connected_attempts):
         attempt.abort()
     deadline = time.monotonic() + _EXIT_TIMEOUT
@@ -59,7 +63,7 @@ class Attempt:
         return self.silent_seconds < _MAX_RECEIVE_GAP
 
     def require_active(self) -> None:
-        if self.is_aborted or _is_exiting.is_set():
+        if self.is_aborted or (_is_exiting.is_set() and not _is_exit_handler.get()):
             raise httpx.ReadError("the attempt was aborted")
 
     def attach_socket(self, source: socket.socket) -> None:
