@@ -70,11 +70,11 @@ def test_leader_that_serves_many_clients_is_kept_although_probes_time_out(cluste
     followers = [node for node in cluster.nodes.values() if node is not leader]
     probe_counts = collections.Counter()
 
-    async def fail_at_leader(url, context):
+    async def fail_at_leader(url, *arguments):
         probe_counts[url.port] += 1
+        await send_probe(url, *arguments)
         if url.port == leader.settings.address.api_port:
             raise TimeoutError
-        await send_probe(url, context)
 
     with monkeypatch.context() as patch:
         patch.setattr(leader.api_load, "is_busy", lambda now: True)
@@ -84,6 +84,34 @@ def test_leader_that_serves_many_clients_is_kept_although_probes_time_out(cluste
         wait_until(lambda: probe_counts[leader.settings.address.api_port] > 20)
         assert leader.is_leading
     wait_until(lambda: not leader.is_leading)
+
+
+def test_leader_that_serves_many_clients_is_replaced_if_its_port_refuses_connections(cluster, monkeypatch):
+    leader, send_probe = cluster.nodes[leader_id := cluster.find_leader_id()], api_monitor._send_probe
+
+    async def refuse_at_leader(url, *arguments):
+        if url.port == leader.settings.address.api_port:
+            raise ConnectionRefusedError
+        await send_probe(url, *arguments)
+
+    monkeypatch.setattr(leader.api_load, "is_busy", lambda now: True)
+    wait_until(
+        lambda: all(
+            node is leader or node.store.log.is_api_busy(leader_id) for node in cluster.nodes.values()
+        )
+    )
+    monkeypatch.setattr(api_monitor, "_send_probe", refuse_at_leader)
+    wait_until(lambda: not leader.is_leading)
+    wait_until(lambda: "its API port does not respond" in api.GET_CLUSTER.call(cluster.admin).detail)
+
+
+@pytest.mark.xfail(strict=True, reason="a request rate that loads no replica excuses any slow probe")
+def test_replica_with_40_idle_sites_and_a_health_check_is_not_busy():
+    load = ApiLoad()
+    for index in range(400):
+        load.record_response(200, index / 40)
+    load.record_connection(9)
+    assert not load.is_busy(10)
 
 
 @pytest.mark.parametrize(

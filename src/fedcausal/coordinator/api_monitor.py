@@ -1,16 +1,18 @@
 """Finds the peers that take part in replication but serve no client, so that such a leader is replaced.
 
 A peer is named only while another peer responds. So neither a firewall that closes every API port to
-the replicas, nor a fault of this replica, names any. Nor is a peer named while it serves many clients:
-its successor would get the same load, and a new connection from every site.
+the replicas, nor a fault of this replica, names any. Nor is a peer named while it serves many clients and its
+port admits the probes: its successor would get the same load, and a new connection from every site.
 """
 
 import asyncio
 import math
 import ssl
 import time
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Callable, Collection
 from contextlib import suppress
+from functools import partial
 
 import httpx
 
@@ -24,6 +26,8 @@ from fedcausal.replication.keepalive import (
 
 _PROBE_INTERVAL = 0.5
 _CHECK_INTERVAL = 0.1
+# Slow probes start a second apart, so the first of these has timed out.
+_BLOCKED_PROBE_COUNT = 4
 # Without a token, the response is a 401 that needs no quorum.
 _PROBE_REQUEST = f"GET {api.GET_LINK_PROBE.path} HTTP/1.1\r\nHost: replica\r\n\r\n".encode()
 _SERVER_ERROR_PREFIX = b"HTTP/1.1 5"
@@ -37,11 +41,21 @@ class ProbeHistory:
         self._unanswered_times: dict[str, float] = {}
         # By peer, the start of the last probe that got a timely response.
         self._answered_times: dict[str, float] = {}
+        # By peer, the number of probes that began since one opened a TCP connection.
+        self._unconnected_counts: Counter[str] = Counter()
         self._unresponsive_ids: set[str] = set()
         self._slow_leader: tuple[str | None, float] = (None, -math.inf)
 
     def record_request(self, peer_id: str, now: float) -> None:
         self._unanswered_times.setdefault(peer_id, now)
+        self._unconnected_counts[peer_id] += 1
+
+    def record_connection(self, peer_id: str) -> None:
+        del self._unconnected_counts[peer_id]
+
+    def is_port_blocked(self, peer_id: str) -> bool:
+        """No load causes this, because the peer's kernel completes a TCP handshake."""
+        return self._unconnected_counts[peer_id] >= _BLOCKED_PROBE_COUNT
 
     def record_response(self, peer_id: str, start_time: float, now: float) -> None:
         if now - start_time < MAX_STALL_SECONDS:
@@ -54,6 +68,7 @@ class ProbeHistory:
     def forget_peer(self, peer_id: str) -> None:
         self._unanswered_times.pop(peer_id, None)
         self._unresponsive_ids.discard(peer_id)
+        del self._unconnected_counts[peer_id]
 
     def list_unresponsive_peers(self, leader_id: str | None, now: float) -> Collection[str]:
         for peer_id, start_time in self._unanswered_times.items():
@@ -79,7 +94,7 @@ async def monitor_peer_apis(node: Node) -> None:
     async def send_probe(peer_id: str, url: str) -> None:
         history.record_request(peer_id, start_time := time.monotonic())
         with suppress(OSError, ValueError, asyncio.IncompleteReadError, httpx.InvalidURL):
-            await _send_probe(httpx.URL(url), context)
+            await _send_probe(httpx.URL(url), context, partial(history.record_connection, peer_id))
             history.record_response(peer_id, start_time, time.monotonic())
 
     async def probe_peer(peer_id: str, url: str) -> None:
@@ -102,7 +117,8 @@ async def monitor_peer_apis(node: Node) -> None:
             for peer_id in probes.keys() - peer_ids:
                 probes.pop(peer_id).cancel()
                 history.forget_peer(peer_id)
-            busy_ids, now = set(filter(log.is_api_busy, peer_ids)), time.monotonic()
+            busy_ids = {key for key in peer_ids if log.is_api_busy(key) and not history.is_port_blocked(key)}
+            now = time.monotonic()
             for peer_id in peer_ids:
                 # A probe costs both event loops a handshake. A busy follower matters only as a reference.
                 is_needed = peer_id not in busy_ids or peer_id == status.leader_id or history.is_waiting(now)
@@ -116,11 +132,13 @@ async def monitor_peer_apis(node: Node) -> None:
             probe.cancel()
 
 
-async def _send_probe(url: httpx.URL, context: ssl.SSLContext) -> None:
+async def _send_probe(url: httpx.URL, context: ssl.SSLContext, record_connection: Callable[[], None]) -> None:
     """Use a new connection, as a new client would."""
     async with asyncio.timeout(MAX_STALL_SECONDS):
-        reader, writer = await asyncio.open_connection(url.host, url.port or 443, ssl=context)
+        reader, writer = await asyncio.open_connection(url.host, url.port or 443)
         try:
+            record_connection()
+            await writer.start_tls(context, server_hostname=url.host)
             writer.write(_PROBE_REQUEST)
             if await reader.readexactly(len(_SERVER_ERROR_PREFIX)) == _SERVER_ERROR_PREFIX:
                 raise ConnectionError("the peer responded with a server error")
