@@ -92,10 +92,17 @@ def _serve_site(directory: RunDirectory, plan: RunPlan, name: str, recorder: Rec
         return handle_request(transport, request)
 
     def record_request(self: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
-        response = recorder.record_exchange(site, request, lambda request: send_request(self, request))
-        # The recorder has consumed the stream, so the site gets a new one.
-        stream = httpx.ByteStream(response.content)
-        response.headers.pop("Content-Encoding", None)
+        """The recorder gets the decoded body, and the site gets the bytes that the replica sent."""
+        raw_chunks: list[bytes] = []
+
+        def fetch_response(request: httpx.Request) -> httpx.Response:
+            response = send_request(self, request)
+            raw_chunks.extend(response.iter_raw())
+            stream = httpx.ByteStream(b"".join(raw_chunks))
+            return httpx.Response(response.status_code, headers=response.headers, stream=stream)
+
+        response = recorder.record_exchange(site, request, fetch_response)
+        stream = httpx.ByteStream(b"".join(raw_chunks))
         return httpx.Response(response.status_code, headers=response.headers, stream=stream)
 
     # Below the product's retry loop, so that every attempt is recorded.

@@ -137,9 +137,10 @@ def test_compressed_response_is_decoded_and_a_corrupt_one_fails_over(servers, us
     assert send_request(user) == b"result"
 
 
+@pytest.mark.parametrize("is_download", [False, True])
 @pytest.mark.parametrize(("gap", "abandoned_count"), [(0.3, 0), (2.9, 1)])
 def test_response_that_is_arriving_is_kept_although_its_replica_ignores_probes(
-    servers, user, monkeypatch, gap, abandoned_count
+    servers, user, monkeypatch, gap, abandoned_count, is_download
 ):
     def generate_chunks():
         servers[0].is_running.clear()
@@ -148,12 +149,14 @@ def test_response_that_is_arriving_is_kept_although_its_replica_ignores_probes(
         time.sleep(2.5)
         yield b"last"
 
-    monkeypatch.setattr(transfer.Attempt, "silent_seconds", gap)
-    servers[0].respond = lambda: (200, {"Content-Length": 9}, generate_chunks())
-    download = transfer.Transfer(output := io.BytesIO())
+    download = transfer.Transfer(output := io.BytesIO() if is_download else None)
     download.abandoned_count = abandoned_count
-    user.send_request("GET", "/path", transfer=download)
-    assert output.getvalue() == b"firstlast"
+    # For the attempt, `gap` seconds have passed since the last byte that it has recorded.
+    clock = type("Clock", (), {"monotonic": lambda: max(download.attempt.received_at, 0) + gap})
+    monkeypatch.setattr(transfer, "time", clock)
+    servers[0].respond = lambda: (200, {"Content-Length": 9}, generate_chunks())
+    response = user.send_request("GET", "/path", transfer=download)
+    assert (output.getvalue() if is_download else response.content) == b"firstlast"
 
 
 def test_abandoned_attempt_is_closed(servers, user):
