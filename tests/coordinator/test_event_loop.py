@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import os
 import socket
 from types import SimpleNamespace
 
@@ -21,8 +22,10 @@ class ReadySockets:
         self.loop, self.names = stack.enter_context(contextlib.closing(ReplicaEventLoop())), []
         self._stack = stack
 
-    def add_socket(self, name, is_client=True):
+    def add_socket(self, name, is_client=True, descriptor=None):
         receiver, sender = map(self._stack.enter_context, socket.socketpair())
+        if descriptor is not None:
+            receiver = self._stack.enter_context(socket.socket(fileno=os.dup2(receiver.fileno(), descriptor)))
         sender.send(b"x")
         if is_client:
             self.loop.add_client_socket(receiver)
@@ -57,9 +60,9 @@ def test_peer_is_handled_in_every_iteration_and_each_client_in_turn(sockets):
 def test_descriptor_of_a_closed_client_can_become_a_peer(sockets):
     clients = [sockets.add_socket(index) for index in range(CLIENT_COUNT)]
     waiting = clients[min(set(range(CLIENT_COUNT)).difference(sockets.run_iteration()))]
-    sockets.loop.remove_reader(descriptor := waiting.fileno())
-    waiting.close()
-    assert sockets.add_socket("peer", is_client=False).fileno() == descriptor
+    sockets.loop.remove_reader(waiting.fileno())
+    # After `close`, the next socket would get any lower descriptor that an earlier test's object has freed.
+    sockets.add_socket("peer", is_client=False, descriptor=waiting.detach())
     iterations = [sockets.run_iteration() for _ in range(20)]
     assert all(names.count("peer") == 1 and clients.index(waiting) not in names for names in iterations)
 
