@@ -1,7 +1,9 @@
 """Stopped and memory-starved workers cost time, and nothing else."""
 
+import asyncio
 import os
 import signal
+import socket
 import subprocess
 import sys
 
@@ -10,6 +12,7 @@ import pytest
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator import retries
 from fedcausal.coordinator.workers import liveness, messages, pool
+from fedcausal.coordinator.workers.forked_worker import ForkedWorker
 from testbed.coordinator_cluster import wait_until
 from tests.coordinator.test_replicas import run_command
 from tests.coordinator.test_roster_life_cycle import check_graph
@@ -42,6 +45,26 @@ def test_process_that_polls_a_lock_counts_as_running():
                 wait_until(lambda previous=previous: liveness.read_activity(process.pid) != previous, 60)
         finally:
             process.kill()
+
+
+def test_task_fails_if_its_fork_has_exited_and_another_process_holds_the_connection(monkeypatch):
+    """A stopped child of the fork has inherited the connection, so the replica reads no end of file."""
+    monkeypatch.setattr(liveness, "CHECK_INTERVAL", 0.01)
+    with subprocess.Popen([sys.executable, "-c", ""]) as process:
+        pass
+
+    async def run_task(connection):
+        worker = ForkedWorker(process.pid, connection)
+        try:
+            async with asyncio.timeout(30):
+                await worker.run_task(messages.ForkReader("", None), None, 2)
+        finally:
+            worker.stop()
+
+    connection, inherited_connection = socket.socketpair()
+    connection.setblocking(False)
+    with inherited_connection, pytest.raises(messages.WorkerStarvedError, match="did not run"):
+        asyncio.run(run_task(connection))
 
 
 def test_lack_of_memory_pauses_a_search_and_no_worker_is_reused(cluster, create_site, monkeypatch):

@@ -16,7 +16,7 @@ _START_TIMEOUT = 10.0
 
 
 class _ForkedProcess:
-    """The process holds the other end of `connection`, so its id is not reused while that is open."""
+    """The process and its own children hold the other end of `connection`."""
 
     def __init__(self, pid: int, connection: socket.socket) -> None:
         self.pid, self._connection = pid, connection

@@ -1,6 +1,7 @@
 """Tells a worker that is stopped or blocked from one that is slow, without its cooperation."""
 
 import asyncio
+import os
 from pathlib import Path
 
 CHECK_INTERVAL = 1.0
@@ -12,10 +13,14 @@ def read_activity(pid: int) -> tuple[str, ...] | None:
     """Return counters that change whenever the process runs, or None on a system without /proc.
 
     Context switches cover a worker that polls the kernel cache's lock and uses almost no processor time.
+    A process that has exited has no counters. Its connection stays open while a stopped child holds it.
     """
     try:
+        os.kill(pid, 0)
         fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].decode().split()
         status_lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    except ProcessLookupError:
+        return ()
     except OSError:
         return None
     user_time, system_time = fields[11:13]
