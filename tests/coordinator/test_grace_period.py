@@ -115,11 +115,12 @@ def test_engine_without_a_dead_site_is_loaded_while_others_compute(
     preloading = cluster.run_coroutine(start_preloading())
     try:
         disconnect_site(sites[0], silence=10_000)
-        task, *_ = wait_until(list_smaller_preloads)
+        wait_until(list_smaller_preloads)
     finally:
         preloading.get_loop().call_soon_threadsafe(preloading.cancel)
     script_plan_work(sites[1], "answer")
     roster = read_roster(cluster, check_graph(cluster, search_id, sites, {sites[0].name: "timeout"}))
+    [task] = list_smaller_preloads()
     assert compute_engine_key(task.roster) == compute_engine_key(roster)
 
 

@@ -293,7 +293,8 @@ def test_withheld_site_is_absent_and_named(search, path):
     assert list(outcomes.values())[4:] == ["partial", "skipped", "partial", "passed", "skipped"]
     assert not report.checks[-3].summary.startswith("0 ")
     with zipfile.ZipFile(path) as archive:
-        content = b"".join(map(archive.read, archive.namelist()))
+        # The file's own bytes cover stored content outside any member, and entries cover a repeated name.
+        content = b"".join([path.read_bytes(), *map(archive.read, archive.infolist())])
     for answer in search.content.answers:
         is_expected = answer.key.site != site and answer.key.query in SUMMARY_QUERIES.values()
         assert (answer.body in content) == is_expected
