@@ -36,6 +36,18 @@ The columns "after" include the [fixes for declared variables](bugs/derived-vari
 - A study may always miss 0.15 edges. With 0.1, a chain of six variables at small sites lost a separation and four marks.
 - Counting only tests that lack power at an estimate of 0 left 0.88% at 40 variables, against 0.70%.
 
+## The cost for `adjust`
+
+An independent test, by a model, compared commit b117a665 with this rule on two development studies with tiers (seed 1701). It asked for the total effect of each clear edge.
+
+| Variables, sites, rows | `never_observed` pairs | Clear edges | `identified` | With `--assume-no-hidden-confounding` | Its largest set |
+|---|---|---|---|---|---|
+| 120, 10, 800,000 | 15, then 897 | 350 | 4, then 2 | 338, then 311 | 14, then 41 |
+| 300, 40, 10 million | 24, then 5,075 | 865 | 18, then 4 | 865, then 771 | 19, then 115 |
+
+Under the assumption, each lost effect is `not_held`: the set gains every earlier variable that is `never_observed` with either end. Only 9 of the 5,075 pairs are clear edges.
+Omitting those variables would restore the effects, but take a test without power for a separation again.
+
 ## Why 200 small sites confirm so little
 
 The study has 1,000 variables, 200 sites with a median of 16,600 rows, and 6 million rows in all (development generator, seed 1). Before any change, 10.4% of its 2,351 clear edges were `adjacent`.

@@ -6,12 +6,14 @@ import numpy as np
 import pytest
 
 from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.independence.family.verdicts import Test as Record
 from fedcausal.independence.family.verdicts import TestKey as Key
+from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Verdict
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
-from tests.accuracy.test_clinical_shapes import draw_binary
+from tests.accuracy.test_clinical_shapes import create_sparse_season_case, draw_binary
 
 PAIR_COUNT = 15
 
@@ -76,18 +78,57 @@ def test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_thei
     assert len(graph.separated) <= 50 * 49 / 2 / 100
 
 
-def test_rare_condition_of_another_site_leaves_a_strong_edge_adjacent():
+def test_rare_condition_that_only_another_site_releases_leaves_a_strong_edge_adjacent():
     def generate_columns(rng, row_count, site_index):
-        columns = {"other": rng.normal(size=row_count)}
+        columns = {"other": rng.normal(size=row_count), "rare": rng.random(row_count) < 0.005}
         if site_index:
             cause = rng.random(row_count) < 0.4
             return columns | {"cause": cause, "effect": draw_binary(rng, 1.5 * cause - 1)}
-        return columns | {"rare": rng.random(row_count) < 0.02}
+        return columns
 
-    graph = search_case(Case(generate_columns, "cause>effect"), (100_000,) * 3).graph
+    graph = search_case(Case(generate_columns, "cause>effect"), (400_000, 20_000, 20_000)).graph
+
+    assert graph.never_observed == (("cause", "rare"), ("effect", "rare"))
+    assert graph.latent_variables == ()
     assert [(edge.source, edge.target, edge.status) for edge in graph.edges] == [
         ("cause", "effect", "adjacent")
     ]
+
+
+@pytest.mark.parametrize("prevalences", [(0.02, 0.1), (0.05, 0.2)])
+def test_effects_of_a_condition_that_is_rarer_at_the_site_that_records_it_are_not_adjacent(prevalences):
+    def generate_columns(rng, row_count, site_index):
+        condition = rng.random(row_count) < prevalences[site_index > 0]
+        columns = {"other": rng.normal(size=row_count)}
+        if site_index:
+            return columns | {name: draw_binary(rng, 3 * condition - 1.2) for name in "xy"}
+        return columns | {"condition": condition}
+
+    case = Case(generate_columns, "condition>x condition>y")
+    assert find_errors(case, search_case(case, (100_000,) * 3, 1701).graph) == {
+        "unresolved": ["x-y (no edge)"]
+    }
+
+
+def test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power():
+    names = tuple(f"{role}{index:02}" for index in (3, 5, 7) for role in ("cause", "effect"))
+    settings = SearchSettings(algorithm="iod", variables=names)
+    graph = search_case(RARE_PAIRS, (30_000,) * 3, 1701, settings=settings).graph
+    listed_pairs = [{(edge.source, edge.target) for edge in edges} for edges in graph.consistent_graphs]
+
+    assert ("cause03", "effect03") in graph.never_observed
+    for pair in graph.never_observed:
+        assert {pair in pairs for pairs in listed_pairs} == {False, True}
+
+
+def test_explanation_of_a_tested_pair_without_power_denies_neither_its_records_nor_its_test():
+    graph = search_case(create_sparse_season_case(), (8000,) * 3).graph
+    explanation = PairExplainer(graph).explain_pair("other0", "time")
+
+    assert (explanation.status, graph.latent_variables) == ("never_observed", ())
+    assert explanation.headline == "other0 and time have no test with enough power"
+    for adjustment in explanation.adjustments:
+        assert adjustment.sentences[1] == "No test with enough power has time together with another variable."
 
 
 @pytest.mark.parametrize(("effect", "expected"), [(0.008, False), (0.02, True)])

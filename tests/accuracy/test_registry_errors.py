@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.clinical.development_generator import Registry
 from benchmarks.clinical.development_mechanisms import compute_egfr
-from fedcausal.protocol.dictionary import Derivation
+from fedcausal.protocol.dictionary import Derivation, Subgroup
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.simulation.reference import ONE_OFF_NOISE_PLAN, PooledSites, run_reference
 from testbed.accuracy_cases import add_noise
@@ -39,15 +39,28 @@ def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator
 
 @pytest.mark.parametrize(
     ("seed", "pair"),
-    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009"))],
+    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009")), (54, ("age", "rx_006"))],
     ids=[
         "subgroup_cause_after_its_effect",
         "family_without_an_input",
         "small_effect_without_sampled_edge",
+        "significant_bias_of_a_challenge",
     ],
 )
 def test_pair_without_an_edge_is_not_adjacent_at_low_noise(seed, pair):
     assert get_status(search_registry(seed, noise_plan=LOW_NOISE_PLAN), *pair) != "adjacent"
+
+
+def test_selector_is_not_adjacent_to_a_uniformly_distributed_effect_of_its_subgroup():
+    def generate_columns(rng, row_count, site_index):
+        female, age = rng.random(row_count) < 0.5, rng.uniform(-1.7, 1.7, row_count)
+        diagnosis = draw_binary(rng, 0.4 * age - 1.5)
+        value = 0.5 * (female & diagnosis) + rng.uniform(-1.7, 1.7, row_count)
+        return {"female": female, "age": age, "diagnosis": np.where(female, diagnosis, np.nan), "lab": value}
+
+    subgroups = (Subgroup("diagnosis", "female", ("1",)),)
+    case = Case(generate_columns, "", {"diagnosis": ("binary", 2)}, subgroups=subgroups)
+    assert get_status(search_case(case, (100_000,) * 4, 1701).graph, "female", "lab") == "unresolved"
 
 
 def test_effect_of_a_derived_variable_before_its_inputs_gets_no_false_claim():

@@ -236,7 +236,7 @@ class AdjustmentFinder:
     def _describe_records(self, problem: AdjustmentProblem, exposure: str, outcome: str) -> str:
         """Return why the study's records identify no effect, with or without hidden confounding."""
         if hidden_names := sorted(self._graph.hidden_names & {exposure, outcome}):
-            return f"No test has {join_names(hidden_names)} together with another variable."
+            return f"No test with enough power has {join_names(hidden_names)} together with another variable."
         if reason := self._describe_population(exposure):
             return reason
         edge = problem.find_undirected_edge()

@@ -57,7 +57,7 @@ class PossibleGraph:
         self.neighbors, self.certain_neighbors = [0] * len(indices), [0] * len(indices)
         # For each variable: the others whose edge has an arrowhead, or a tail, at it.
         self.arrows, self.tails = [0] * len(indices), [0] * len(indices)
-        # A variable that was never observed with another is hidden, like any that the dictionary lacks.
+        # A variable whose pairs are all never-observed is hidden, like any that the dictionary lacks.
         unobserved_counts = Counter(name for pair in graph.never_observed for name in pair)
         self.hidden_names = {name for name, count in unobserved_counts.items() if count == len(indices) - 1}
         self._edges = {frozenset((indices[e.source], indices[e.target])): e for e in graph.edges}

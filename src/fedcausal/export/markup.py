@@ -46,7 +46,7 @@ def format_svg(graph: GraphDocument) -> str:
         _add_node(root, node)
     _add_element(root, "text", x=0, y=bottom, fill="#64748b", font_size=11).text = (
         f"Roster {graph.roster_version}. Dashed: unresolved. Faint: low support. "
-        f"Not drawn: {len(graph.never_observed)} pairs that too few records have."
+        f"Not drawn: {len(graph.never_observed)} pairs that have no test with enough power."
     )
     _add_element(root, "text", x=0, y=bottom + 16, fill="#64748b", font_size=11).text = (
         "At each end, arrowhead: not a cause of the other end. No mark: a cause of it, or of selection. "

@@ -112,7 +112,12 @@ def _list_obstacles(
 def _bound_correlation(summary: Summary, first: int, second: int) -> float:
     """Return the largest correlation that the prevalences allow. For two binary variables, that is the
     Frechet bound. A condition that only the largest site releases is too rare to explain a strong edge.
+
+    The prevalence of `first` is from other sites than those of `second`. Only the count gate shows that it is
+    rare at those too, so the bound needs a column for `first` in most records of `second`.
     """
+    if summary.column_shares[second, first] <= 0.5:
+        return 1.0
     shares = [min(item, 1 - item) for item in summary.prevalences[[first, second]].tolist() if item > 0]
     if len(shares) == 2:
         smaller, larger = sorted(share / (1 - share) for share in shares)

@@ -81,7 +81,8 @@ def find_consistent_graphs(problem: Problem, adjacencies: Adjacencies) -> Steps[
     for row in np.flatnonzero(is_separator & (verdicts != Verdict.INDEPENDENT)):
         verdicts[(x == x[row]) & (y == y[row])] = Verdict.UNTESTABLE
         verdicts[row] = Verdict.INDEPENDENT
-    independent_rows = np.flatnonzero((verdicts == Verdict.INDEPENDENT) & ~adjacencies.is_edge[x, y])
+    # The independent tests of an edge, or of a pair that lacks power, constrain nothing.
+    independent_rows = np.flatnonzero((verdicts == Verdict.INDEPENDENT) & separations.is_set[x, y])
     separating_rows = np.flatnonzero(is_separator)[np.argsort(-effects[is_separator], kind="stable")]
     selection = np.ix_(variables, variables)
     for rows in (independent_rows, *(separating_rows[start:] for start in range(len(separating_rows) + 1))):

@@ -4,12 +4,11 @@ A test counts such a variable as its mean outside the subgroup. If it really act
 as level 0, the difference appears as an effect of the selector, given any set.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from fedcausal.discovery.order.orders import Orders
+from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.skeleton.parent_selection import Parents
-from fedcausal.independence.family import parameters
 from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
@@ -28,20 +27,26 @@ class SelectorMargin(NamedTuple):
 
 
 def compute_selector_margins(
-    summary: Summary, orders: Orders, parents: Parents, tests: Mapping[Pair, Test]
+    summary: Summary,
+    knowledge: IndexedKnowledge,
+    parents: Parents,
+    tests: Mapping[Pair, Test],
+    order: Sequence[int],
 ) -> dict[Pair, SelectorMargin]:
-    """Return the margin of each pair (selector, child) whose child may have a cause in the subgroup."""
-    margins, positions = dict[Pair, SelectorMargin](), orders.positions
-    for y in (item for item in orders.consensus if item not in summary.inputs):
+    """Return the margin of each pair of a selector and a child that may have a cause in the subgroup."""
+    margins = dict[Pair, SelectorMargin]()
+    for y in (item for item in order if item not in summary.inputs):
         for x, selector in sorted(summary.selectors.items()):
+            pair = (selector, y) if (selector, y) in tests else (y, selector)
             if x in parents[y]:
                 test = tests[x, y]
                 effect = abs(test.effect) * test.slope_ratio / tests[selector, y].slope_ratio
             elif (
                 y in parents[x]
-                and (selector, y) in tests
-                and tests[selector, y].verdict != Verdict.INDEPENDENT
-                and (positions[:, x] < positions[:, y]).mean() > parameters.MIN_LINK_SHARE
+                and y != selector
+                and tests[pair].verdict != Verdict.INDEPENDENT
+                # Every sampled order can put a uniformly distributed effect before its cause.
+                and not knowledge.must_precede[y, x]
             ):
                 test = tests[y, x]
                 effect = abs(test.effect)
@@ -52,6 +57,6 @@ def compute_selector_margins(
                 distance = _LEVEL_DISTANCE_RATIO * summary.prevalences[x] / summary.deviations[x]
             # Among the records with y, the subgroup's mean can differ.
             effect *= (distance + summary.mean_shifts[x, y]) * summary.deviations[selector]
-            total, keys, variable = margins.get((selector, y), (0.0, (), x))
-            margins[selector, y] = SelectorMargin(total + effect, (*keys, test.key), variable)
+            total, keys, variable = margins.get(pair, (0.0, (), x))
+            margins[pair] = SelectorMargin(total + effect, (*keys, test.key), variable)
     return margins

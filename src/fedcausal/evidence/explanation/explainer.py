@@ -305,9 +305,9 @@ class PairExplainer:
         return replace(explanation, tests=evidence.explain_tests(separation, explanation.holding_sites))
 
     def _explain_absence(self, x: str, y: str) -> Explanation:
-        headline = f"{join_names([x, y])} are observed together in too few records, or in none"
+        headline = f"{join_names([x, y])} have no test with enough power"
         paragraph = (
-            "No test of the pair exists, or it lacks the power to exclude a notable effect. "
+            "No site holds usable data on both, or their test cannot exclude a notable effect. "
             "The missing edge is not evidence that they are unrelated."
         )
         return self._start_explanation(x, y, "never_observed", headline, [paragraph])

@@ -20,9 +20,10 @@ function summarizePair({ view, separations }, x, y) {
   const pair = `${isolateName(x)} and ${isolateName(y)}`;
   if (!separation) {
     const paragraphs = [
-      "No test of the pair exists, or it lacks power. The missing edge is not evidence that they are unrelated.",
+      "No site holds usable data on both, or their test cannot exclude a notable effect. " +
+        "The missing edge is not evidence that they are unrelated.",
     ];
-    return { status: "never_observed", headline: `${pair} are observed together in too few records, or in none`, paragraphs };
+    return { status: "never_observed", headline: `${pair} have no test with enough power`, paragraphs };
   }
   const [, , given, upperBound, isBorderline] = separation;
   const givenNames = given.map(getName).map(isolateName).join(", ");

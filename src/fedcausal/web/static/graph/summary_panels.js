@@ -114,7 +114,7 @@ export function createVariablePanel(view, name, select) {
     untestedCount > 0 &&
       createParagraph(
         `It has no test with ${untestedCount} of the ${view.nodes.length - 1} other variables, or none with ` +
-          "power, because too few records have both. Those missing edges are not evidence of independence.",
+          "enough power. Those missing edges are not evidence of independence.",
       ),
     Object.entries(groups).map(
       ([title, rows]) => rows.length > 0 && createSection(`${title} (${rows.length})`, rows),
