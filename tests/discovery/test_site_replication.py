@@ -272,6 +272,23 @@ def test_set_without_the_mismeasured_mediator_separates_a_pair():
     assert find_errors(case, graph) == {"unresolved": ["source-y (no edge)"]}
 
 
+def test_set_that_only_sites_without_the_effect_hold_separates_no_edge():
+    """Three sites have no effect of `x`, and only they hold `diet`, another cause of `y`."""
+
+    def generate_columns(rng, row_count, site_index):
+        (x, diet), has_effect = rng.normal(size=(2, row_count)), site_index > 2
+        columns = {"x": x, "y": add_noise(rng, 0.3 * has_effect * x + 0.5 * diet)}
+        return (
+            columns
+            | create_varying_slopes(rng, site_index, row_count)
+            | ({} if has_effect else {"diet": diet})
+        )
+
+    case = Case(generate_columns, f"{FORK} x>y diet>y")
+
+    assert find_errors(case, search_case(case, (40_000,) * 8).graph) == {"unresolved": ["x-y"]}
+
+
 def test_set_that_cancels_the_mean_of_differing_slopes_separates_no_edge():
     """Without `mediator`, the two paths from `x` to `y` cancel on average, but at no site."""
 
