@@ -10,6 +10,6 @@ Release 0.10.0 had both as `adjacent`, so this came with the [replication check]
 **Fix.** `independence/value_ranges.py` omits such sites from a test, if two or more sites show the effect, all of those have the level or the period, and no site that has it excludes the effect.
 A first version also omitted them from the moment tests of categorical variables. That hid the sign that a separating set lacks the level's only sites, and separated 8 true edges in 140 studies.
 
-**Cost.** An artefact at exactly the sites with a level or a period looks like its effect. A level of one site alone still gives `unresolved`. Continuous variables other than dates are not compared, since their units may differ.
+**Cost.** An artefact within the level or the period looks like its effect, and [one outside it](artefact-at-sites-with-extra-range.md) needed a further check. A level of one site alone still gives `unresolved`. Continuous variables other than dates are not compared, since their units may differ.
 
 **Test.** `tests/accuracy/test_site_ranges.py`.

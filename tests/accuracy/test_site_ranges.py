@@ -1,5 +1,6 @@
 """Sites whose variables cover different levels, periods or sides of a threshold."""
 
+import numpy as np
 import pytest
 
 from testbed.accuracy_cases import add_noise
@@ -44,11 +45,20 @@ def create_level_case(variable_type, level, holder_sites, effect_sites):
 
 
 @pytest.mark.parametrize("variable_type", ["categorical", "ordinal"])
-@pytest.mark.parametrize(("level", "holder_count"), [(3, 8), (3, 4), (1, 2)])
-def test_effect_of_a_level_that_sites_lack_is_adjacent(variable_type, level, holder_count):
-    case = create_level_case(variable_type, level, range(holder_count), range(8))
+@pytest.mark.parametrize(
+    ("level", "holder_sites", "row_count"),
+    [
+        (3, range(8), 30_000),
+        (3, range(4), 30_000),
+        (1, range(2), 30_000),
+        (3, range(8), 80_000),
+        (3, range(4, 8), 80_000),
+    ],
+)
+def test_effect_of_a_level_that_sites_lack_is_adjacent(variable_type, level, holder_sites, row_count):
+    case = create_level_case(variable_type, level, holder_sites, range(8))
 
-    assert find_errors(case, search_case(case, (30_000,) * 8).graph) == {}
+    assert find_errors(case, search_case(case, (row_count,) * 8).graph) == {}
 
 
 @pytest.mark.parametrize("variable_type", ["categorical", "ordinal"])
@@ -73,3 +83,45 @@ def test_only_the_sites_with_a_period_judge_its_effect(long_site_count, effect_s
     [edge] = search_case(Case(generate_columns, "day>y", dates=("day",)), (40_000,) * 8).graph.edges
 
     assert edge.status == expected
+
+
+@pytest.mark.parametrize("has_mediator", [True, False])
+@pytest.mark.parametrize("variable_type", ["categorical", "ordinal", "date"])
+def test_artefact_within_the_shared_range_gives_no_edge(variable_type, has_mediator):
+    """Two sites have a wider range of `x`. They mismeasure the mediator, or their `y` drifts with `x`."""
+
+    def generate_columns(rng, row_count, site_index):
+        has_artefact = site_index < 2
+        if variable_type == "date":
+            x = rng.uniform(0 if has_artefact else 1500, 3000, row_count)
+            means = x / 1000
+        else:
+            x = rng.integers(0, 4 if has_artefact else 3, row_count)
+            means = 0.7 * np.minimum(x, 2)
+        if not has_mediator:
+            return {"x": x, "y": add_noise(rng, 0.3 * has_artefact * means)}
+        z = add_noise(rng, means)
+        return {
+            "x": x,
+            "y": add_noise(rng, 0.7 * z),
+            "z": z + 0.7 * has_artefact * rng.normal(size=row_count),
+        }
+
+    options = {"dates": ("x",)} if variable_type == "date" else {"level_counts": {"x": (variable_type, 4)}}
+    case = Case(generate_columns, "x>z z>y" * has_mediator, **options)
+
+    assert find_errors(case, search_case(case, (40_000,) * 8).graph) == {"unresolved": ["x-y (no edge)"]}
+
+
+@mark_open_bug("the replication check reads the linear cell, but a polynomial of three sites decides")
+def test_temporary_offset_at_three_sites_gives_no_edge():
+    def generate_columns(rng, row_count, site_index):
+        has_offset = site_index < 3
+        days = rng.uniform(0, 3000 if has_offset else 1352, row_count)
+        return {"day": days, "y": add_noise(rng, 0.373 * has_offset * (abs(days - 1141.8) < 125))}
+
+    case = Case(generate_columns, "", dates=("day",))
+
+    errors = [find_errors(case, search_case(case, (60_000,) * 8, seed).graph) for seed in range(1604, 1608)]
+
+    check_promise(not any("false" in item for item in errors), str(errors))

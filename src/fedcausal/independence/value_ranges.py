@@ -1,8 +1,9 @@
 """Finds the sites that cannot show an effect, because they lack the level or the period in which it lies.
 
 Such a site has the effect 0 under an edge too, so a test omits it. That needs an exact match: every site that
-shows the effect has the level or the period, and no site that excludes the effect has it. Other continuous
-variables are not compared, because their units may differ. This serves both kinds of test.
+shows the effect has the level or the period, no site that excludes the effect has it, and the effect lies in
+it. Other continuous variables are not compared, because their units may differ. This serves both kinds of
+test.
 """
 
 import math
@@ -12,10 +13,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedcausal.independence.effect_locations import EffectLocator
 from fedcausal.independence.family.estimates import sum_columns
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO, SITE_Z
 from fedcausal.independence.site_differences import GATE_NOISE_RATIO, RANK_NOISE_RATIO
+from fedcausal.independence.strata import Stratum
 from fedcausal.independence.stratum_loading import LoadedStratum
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
@@ -39,14 +42,16 @@ class ValueRanges(NamedTuple):
     lower_shares: Floats
     # It is infinite unless the site releases no such record.
     upper_shares: Floats
+    locator: EffectLocator
 
 
 def measure_value_ranges(
-    dictionary: Dictionary, strata: Sequence[LoadedStratum], sites: Indices
+    dictionary: Dictionary, roster_strata: Sequence[Stratum], strata: Sequence[LoadedStratum], sites: Indices
 ) -> dict[int, ValueRanges]:
     """Return the ranges of each date, and of each variable with three or more levels, if they differ."""
     if len(set(sites.tolist())) <= _MIN_SITE_COUNT:
         return {}
+    locator = EffectLocator(dictionary, roster_strata, strata)
     noises = np.array([_get_count_noise(item.marginal_answer) for item in strata])
     stops = np.cumsum([len(item.levels) for item in dictionary.variables])
     level_counts, ranges = np.split(np.array([item.level_counts for item in strata]), stops[:-1], axis=1), {}
@@ -66,7 +71,7 @@ def measure_value_ranges(
             by_site = np.zeros((2, sites[-1] + 1, np.count_nonzero(is_uneven)))
             for maxima, values in zip(by_site, shares, strict=True):
                 np.maximum.at(maxima, sites[rows], values[:, is_uneven])
-            ranges[variable] = ValueRanges(*by_site[:, sites])
+            ranges[variable] = ValueRanges(by_site[0, sites], by_site[1, sites], locator)
     return ranges
 
 
@@ -74,14 +79,12 @@ def _get_count_noise(marginal_answer: Arrays) -> float:
     return get_noise_scales(marginal_answer).noise_factor * math.sqrt(len(marginal_answer["observed_counts"]))
 
 
-def _measure_levels(counts: Indices, noises: Floats) -> ValueRanges:
+def _measure_levels(counts: Indices, noises: Floats) -> tuple[Floats, Floats]:
     totals = counts.sum(axis=1, keepdims=True)
-    return ValueRanges(
-        counts / totals, np.where(counts > 0, np.inf, GATE_NOISE_RATIO * noises[:, None] / totals)
-    )
+    return (counts / totals, np.where(counts > 0, np.inf, GATE_NOISE_RATIO * noises[:, None] / totals))
 
 
-def _measure_periods(marginals: Sequence[Marginal], noises: Floats) -> ValueRanges:
+def _measure_periods(marginals: Sequence[Marginal], noises: Floats) -> tuple[Floats, Floats]:
     """The periods are the dates above each cohort's quantile 0.84, and those below each quantile 0.16."""
     quantiles = np.reshape([item.quantiles for item in marginals], (-1, len(QUANTILE_PROBABILITIES)))
     inner, outer = (
@@ -91,9 +94,7 @@ def _measure_periods(marginals: Sequence[Marginal], noises: Floats) -> ValueRang
     limits = np.append(quantiles[:, UPPER_INDEX], -quantiles[:, LOWER_INDEX])
     rank_noises = RANK_NOISE_RATIO * noises / [item.observed_count for item in marginals]
     tails = QUANTILE_PROBABILITIES[1] + 2 * rank_noises[:, None]
-    return ValueRanges(
-        QUANTILE_PROBABILITIES[LOWER_INDEX] * (inner >= limits), np.where(outer < limits, tails, np.inf)
-    )
+    return (QUANTILE_PROBABILITIES[LOWER_INDEX] * (inner >= limits), np.where(outer < limits, tails, np.inf))
 
 
 def find_out_of_range_strata(
@@ -117,10 +118,17 @@ def find_out_of_range_strata(
         sizes, roots = np.abs(effects[row]), np.sqrt(precisions[row])
         if len(set(sites[is_shown].tolist())) < _MIN_SITE_COUNT:
             continue
-        is_lacking = np.zeros(len(sites), np.bool_)
-        for lower_shares, upper_shares in (ranges[end] for end in ends[row].tolist() if end in ranges):
-            is_lacking |= (_SHARE_RATIO * upper_shares < lower_shares[is_shown].min(axis=0)).any(axis=1)
         size = sum_columns(sizes * precisions[row] * is_shown) / sum_columns(precisions[row] * is_shown)
+        is_lacking, clearest = np.zeros(len(sites), np.bool_), int(np.argmax(sizes * roots * is_shown))
+        for end, other in (ends[row].tolist(), ends[row, ::-1].tolist()):
+            if end not in ranges:
+                continue
+            lower_shares, upper_shares, locator = ranges[end]
+            is_narrower = (_SHARE_RATIO * upper_shares < lower_shares[is_shown].min(axis=0)).any(axis=1)
+            if is_narrower.any():
+                is_lacking |= is_narrower & locator.find_unaffected_strata(
+                    clearest, end, other, sizes[clearest]
+                )
         is_excluded = ~is_shown & ((size - sizes) * roots > 2)
         total, precision = (sum_columns(item * precisions[row] * is_lacking) for item in (effects[row], 1))
         is_contradicted = abs(total) + 2 * np.sqrt(precision) <= OUTLIER_RATIO * size * precision
