@@ -9,22 +9,39 @@ from fedcausal.protocol.encoding import check_format_version
 
 # SQLite quotes a damaged schema in its error message, which the sqlite3 module then fails to decode.
 DATABASE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
+_LOCK_TIMEOUT = 60.0
+_LOCK_POLL_INTERVAL = 0.01
 
 
 def open_database(path: Path, schema: str, format_version: int, *, is_durable: bool) -> sqlite3.Connection:
     """With `is_durable`, a commit returns after fsync. The caller serializes use between threads."""
     with ExitStack() as cleanup:
-        database = sqlite3.connect(path, timeout=60, check_same_thread=False)
+        database = sqlite3.connect(path, timeout=_LOCK_TIMEOUT, check_same_thread=False)
         cleanup.callback(database.close)
-        database.execute("PRAGMA journal_mode = WAL")
+        _enable_write_ahead_log(database)
         database.execute(f"PRAGMA synchronous = {'FULL' if is_durable else 'NORMAL'}")
         (stored_version,) = database.execute("PRAGMA user_version").fetchone()
         if stored_version == 0:
-            database.executescript(f"BEGIN; {schema}; PRAGMA user_version = {format_version}; COMMIT")
+            database.executescript(
+                f"BEGIN IMMEDIATE; {schema}; PRAGMA user_version = {format_version}; COMMIT"
+            )
         else:
             check_format_version(str(path), stored_version, format_version)
         cleanup.pop_all()
     return database
+
+
+def _enable_write_ahead_log(database: sqlite3.Connection) -> None:
+    """On a new file this statement turns a read lock into a write lock, for which SQLite does not wait."""
+    deadline = time.monotonic() + _LOCK_TIMEOUT
+    while True:
+        try:
+            database.execute("PRAGMA journal_mode = WAL")
+            return
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode & 0xFF != sqlite3.SQLITE_BUSY or time.monotonic() > deadline:
+                raise
+            time.sleep(_LOCK_POLL_INTERVAL)
 
 
 def is_corruption(error: Exception) -> bool:
