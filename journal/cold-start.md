@@ -48,3 +48,4 @@ A first `verify` of a study of 40 variables took 23 s instead of 88 s, and a sec
 
 The first version tied the pool to the process that started it, and each process tried to start it once. On the full-size run, a short-lived fork of `verify` started it and took it along, and the first `verify` took 112 s.
 The pool now follows the process that imported the module, and a process tries again at each miss until it has started one itself.
+The coordinator also calls a few of the sites' kernels, for the features and the noise design. Their first miss started the sites' whole group beside a replica's first plan, so those kernels now start no pool and belong to both groups.

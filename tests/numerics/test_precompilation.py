@@ -17,7 +17,7 @@ from fedcausal.simulation.reference import PooledSites, run_reference
 from fedcausal.web.report import render_report
 from testbed.coordinator_cluster import wait_until
 
-FIRST_CALL = 'compile_listed_kernel(read_kernel_list("fedcausal.queries.features:compute_scores")[0])'
+FIRST_CALL = 'compile_listed_kernel(read_kernel_list("fedcausal.queries.subgroups:_find_states")[0])'
 # It calls one quick kernel of a site, and loads the slowest one once its standard input has a line.
 SCRIPT = f"""
 import sys
@@ -57,7 +57,7 @@ def has_exited(process):
 
 
 def remove_quick_kernel(cache_directory):
-    for path in cache_directory.glob("features.compute_scores*/*/*/checksum"):
+    for path in cache_directory.glob("subgroups._find_states*/*/*/checksum"):
         path.unlink(missing_ok=True)
 
 

@@ -20,7 +20,16 @@ from fedcausal.runtime.cores import count_usable_cores
 from fedcausal.runtime.forked_processes import ForkedMap
 
 _SITE_PREFIXES = ("fedcausal.ingest.", "fedcausal.privacy.", "fedcausal.queries.")
-_SHARED_PREFIX = "fedcausal.numerics."
+# Both groups compile these, and a miss of one does not show which group the process needs.
+_SHARED_PREFIXES = (
+    "fedcausal.numerics.arithmetic:",
+    "fedcausal.numerics.columns:",
+    "fedcausal.numerics.matrices:",
+    "fedcausal.numerics.products:",
+    "fedcausal.queries.family.coefficient_floor:",
+    "fedcausal.queries.family.noise_floor:",
+    "fedcausal.queries.features:",
+)
 # The slowest kernel takes about a tenth of the whole time.
 _MAX_PROCESS_COUNT = 12
 _POLL_INTERVAL = 0.05
@@ -37,12 +46,7 @@ def start_precompilation(kernel_name: str) -> None:
     its first call.
     """
     group = _find_group(kernel_name)
-    # Both groups use the kernels of `numerics`, and a site needs none of the coordinator's other kernels.
-    if (
-        group in _started_groups
-        or kernel_name.startswith(_SHARED_PREFIX)
-        or not read_kernel_list(kernel_name)
-    ):
+    if group is None or group in _started_groups or not read_kernel_list(kernel_name):
         return
     if (directory := create_entry_directory(Path(__file__), group, "compiler", "")) is None:
         return
@@ -68,7 +72,9 @@ def disable_precompilation() -> None:
     _started_groups.update(("site", "coordinator"))
 
 
-def _find_group(kernel_name: str) -> str:
+def _find_group(kernel_name: str) -> str | None:
+    if kernel_name.startswith(_SHARED_PREFIXES):
+        return None
     return "site" if kernel_name.startswith(_SITE_PREFIXES) else "coordinator"
 
 
@@ -81,7 +87,9 @@ def _exit_with_process(process_id: int) -> None:
 
 
 def _compile_group(group: str) -> None:
-    kernels = [kernel for kernel in read_kernel_list("fedcausal.") if _find_group(kernel.name) == group]
+    kernels = [
+        kernel for kernel in read_kernel_list("fedcausal.") if _find_group(kernel.name) in (group, None)
+    ]
     # The forked processes share the cost of numba's initialization, which the quickest kernel causes.
     compile_listed_kernel(kernels.pop())
     with ForkedMap(
