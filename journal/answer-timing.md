@@ -43,3 +43,7 @@ So the time for one record is limited to 4 ms, which allows a nanosecond for eac
 
 No attack was run against real times. With several threads, one record can add more than the average to the slowest thread. k starts again with the service, and a coordinator can stop the service
 with an invalid ledger. The load of a pass can slow the site's polls.
+
+One record can slow its whole block. With 250 complete flags and 65,536 records, a record that lacks every flag widens their chunks from 1 bit to 2, and makes the pair counts intersect every pair.
+It added 3 ms to the summaries' passes at b117a665, and 15 ms since they read the [stored form](stored-form.md). These are medians of 120 paired runs in one process; without that record each query differed by at most 0.3 ms.
+The delay allows 0.1 ms for one record. By calculation its deviation is about 12 ms, against under 1 ms before that allowance.
