@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from fedcausal.evidence.wording import describe_absent_sites
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
 from tests.support.open_bugs import check_promise, mark_open_bug
@@ -125,3 +126,10 @@ def test_temporary_offset_at_three_sites_gives_no_edge():
     errors = [find_errors(case, search_case(case, (60_000,) * 8, seed).graph) for seed in range(1604, 1608)]
 
     check_promise(not any("false" in item for item in errors), str(errors))
+
+
+def test_explanation_allows_that_omitted_sites_lack_a_level():
+    case = create_level_case("ordinal", 3, range(4), range(8))
+    [edge] = search_case(case, (30_000,) * 8).graph.edges
+
+    assert "lack a level" in describe_absent_sites(edge.weakest_test, 8, [])
