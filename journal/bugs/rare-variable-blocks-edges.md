@@ -14,6 +14,6 @@ Without that, an independent test, by a model, got a false edge in 12 of 12 sear
 
 **Rejected.** Treating such a condition as hidden, like one that no site releases, would confirm all 209 edges, and the false one.
 
-**Cost.** None in the other studies.
+**Cost.** None in the other studies. The condition on the columns costs 2 of 58 `adjacent` clear edges with 200 variables at 200 sites (seed 1701).
 
 **Tests.** `test_rare_condition_that_only_another_site_releases_leaves_a_strong_edge_adjacent` and `test_effects_of_a_condition_that_is_rarer_at_the_site_that_records_it_are_not_adjacent` in `tests/accuracy/test_low_power.py`.
