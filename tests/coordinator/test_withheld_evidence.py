@@ -1,7 +1,9 @@
 """No read and no free search gives away a statistic that a steward withholds."""
 
 import asyncio
-from threading import Event
+import time
+from functools import partial
+from threading import Event, Lock
 
 import pytest
 
@@ -73,6 +75,27 @@ def test_concealed_graph_needs_no_worker_and_equals_that_of_a_worker(cluster, si
         concealed = read_graph()
     monkeypatch.setattr(services, "_MAX_THREAD_GRAPH_BYTES", 0)
     assert read_graph() == concealed != graph
+
+
+def test_graphs_are_concealed_in_one_thread_at_a_time(cluster, site, graph, monkeypatch):
+    def conceal_slowly(*arguments):
+        acquisitions.append(has_entered := lock.acquire(blocking=False))
+        time.sleep(0.3)
+        if has_entered:
+            lock.release()
+        return conceal_document(*arguments)
+
+    search_ids = []
+    for _ in range(2):
+        search_ids.append(cluster.submit_search(max_depth=0, thresholds=OFFICIAL_THRESHOLDS))
+        cluster.wait_for_graph(search_ids[-1])
+    lock, acquisitions, conceal_document = Lock(), [], services._conceal_document
+    monkeypatch.setattr(services, "_conceal_document", conceal_slowly)
+    site.send_offer(allows_evidence_bundles=False)
+    connection = cluster.connect_to(cluster.find_leader_id())
+    reads = [run_in_background(partial(api.GET_GRAPH.call, connection, search_id=key)) for key in search_ids]
+    assert all(read.result().graph for read in reads)
+    assert len(acquisitions) >= 2 and all(acquisitions)
 
 
 def test_site_without_a_usable_cohort_restricts_no_schedule(cluster, site, create_site):

@@ -98,6 +98,8 @@ class Services:
         self._export_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT)
         self._report_slots = asyncio.Semaphore(_EXPORT_TASK_COUNT - 1)
         self._stability_lock = asyncio.Lock()
+        # The event loop waits for the interpreter lock behind each thread that conceals a graph.
+        self._concealment_lock = asyncio.Lock()
         self._graph_slots = asyncio.Semaphore(_GRAPH_TASK_COUNT)
         self._presentations: AsyncCache[Hashable, bytes] = AsyncCache(capacity=256 << 20, get_size=len)
         # A string is the message of a refusal.
@@ -235,7 +237,8 @@ class Services:
             return await self._bulk_readers.run_task(messages.ConcealGraph(graph), self.handle_read_call)
         # A worker takes seconds to start. A lone replica must serve this at once, and so must a restored one.
         concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
-        return await asyncio.to_thread(_conceal_document, content, concealment)
+        async with self._concealment_lock:
+            return await asyncio.to_thread(_conceal_document, content, concealment)
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         if stored := await self._explanations.find_explanation(self.store, graph, x, y):
