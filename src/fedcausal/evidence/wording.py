@@ -168,7 +168,7 @@ def describe_absent_sites(test: TestSummary, holder_count: int, absent_sites: Se
     cause = "a conditioning variable is absent or " if test.key.given or test.key.restriction else ""
     return (
         f"The test uses {test.site_count} of the {format_count(holder_count, 'site')} with both variables. "
-        f"At {subject}, {cause}the records are too few, or lack a level or a period."
+        f"At {subject}, {cause}the records are too few."
     )
 
 
