@@ -13,3 +13,5 @@ A first version also omitted them from the moment tests of categorical variables
 **Cost.** An artefact within the level or the period looks like its effect, and [one outside it](artefact-at-sites-with-extra-range.md) needed a further check. A level of one site alone still gives `unresolved`. Continuous variables other than dates are not compared, since their units may differ.
 
 **Test.** `tests/accuracy/test_site_ranges.py`.
+
+The rule for dates was [then removed](absent-period.md), so that part is open.

@@ -23,3 +23,5 @@ On another seed, the chosen check gave 3 false edges of 24, and 19 of 24 true on
 **Cost.** The edge stays `unresolved` if the pair has another path within the shared range, if the effect of an ordinal level is under about 0.1, or if the clearest site has no profile of the date.
 
 **Test.** `test_artefact_within_the_shared_range_gives_no_edge` in `tests/accuracy/test_site_ranges.py`.
+
+The rule for dates was [then removed](absent-period.md).

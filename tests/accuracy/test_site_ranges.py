@@ -8,6 +8,8 @@ from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
 from tests.support.open_bugs import check_promise, mark_open_bug
 
+ABSENT_PERIOD_MARK = mark_open_bug("sites that lack a period count against its effect")
+
 
 def create_step_case(mean_gap, threshold_gap, step=1.5):
     def generate_columns(rng, row_count, site_index):
@@ -73,7 +75,12 @@ def test_sites_with_the_level_still_refute_its_effect(variable_type):
 
 @pytest.mark.parametrize(
     ("long_site_count", "effect_site_count", "expected"),
-    [(8, 8, "adjacent"), (4, 8, "adjacent"), (2, 8, "adjacent"), (6, 2, "unresolved")],
+    [
+        (8, 8, "adjacent"),
+        pytest.param(4, 8, "adjacent", marks=ABSENT_PERIOD_MARK),
+        pytest.param(2, 8, "adjacent", marks=ABSENT_PERIOD_MARK),
+        (6, 2, "unresolved"),
+    ],
 )
 def test_only_the_sites_with_a_period_judge_its_effect(long_site_count, effect_site_count, expected):
     def generate_columns(rng, row_count, site_index):
@@ -83,7 +90,7 @@ def test_only_the_sites_with_a_period_judge_its_effect(long_site_count, effect_s
 
     [edge] = search_case(Case(generate_columns, "day>y", dates=("day",)), (40_000,) * 8).graph.edges
 
-    assert edge.status == expected
+    check_promise(edge.status == expected, edge.status)
 
 
 @pytest.mark.parametrize("has_mediator", [True, False])

@@ -41,8 +41,6 @@ class LoadedStratum(NamedTuple):
     level_counts: Indices
     # By usable variable with person-time.
     timed_marginals: dict[int, Marginal]
-    # By usable date.
-    date_marginals: dict[int, Marginal]
 
 
 class StratumCache:
@@ -123,5 +121,4 @@ def _convert_stratum(dictionary: Dictionary, inputs: tuple[RosterCohort, Arrays,
         released_counts,
         level_counts,
         {index: item for index, item in usable.items() if item.time_mean},
-        {index: item for index, item in usable.items() if item.variable.name in dictionary.dates},
     )

@@ -1,9 +1,8 @@
-"""Finds the sites that cannot show an effect, because they lack the level or the period in which it lies.
+"""Finds the sites that cannot show an effect, because they lack the level in which it lies.
 
 Such a site has the effect 0 under an edge too, so a test omits it. That needs an exact match: every site that
-shows the effect has the level or the period, no site that excludes the effect has it, and the effect lies in
-it. Other continuous variables are not compared, because their units may differ. This serves both kinds of
-test.
+shows the effect has the level, no site that excludes the effect has it, and the effect lies in it. This
+serves both kinds of test. The same rule for dates gave false edges: see journal/bugs/absent-period.md.
 """
 
 import math
@@ -17,27 +16,23 @@ from fedcausal.independence.effect_locations import EffectLocator
 from fedcausal.independence.family.estimates import sum_columns
 from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.parameters import OUTLIER_RATIO, SITE_Z
-from fedcausal.independence.site_differences import GATE_NOISE_RATIO, RANK_NOISE_RATIO
+from fedcausal.independence.site_differences import GATE_NOISE_RATIO
 from fedcausal.independence.strata import Stratum
 from fedcausal.independence.stratum_loading import LoadedStratum
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.marginal.answer import (
-    LOWER_INDEX,
-    QUANTILE_PROBABILITIES,
-    UPPER_INDEX,
-    Marginal,
     get_noise_scales,
 )
 
-# A site lacks a level or a period if the others have this multiple of the share that it could have.
+# A site lacks a level if the others have this multiple of the share that it could have.
 _SHARE_RATIO = 2.0
 # The effect of one site could be its own artefact, whatever the other sites lack.
 _MIN_SITE_COUNT = 2
 
 
 class ValueRanges(NamedTuple):
-    """Bounds on a site's share of records in each level or period, with the axes (stratum, part)."""
+    """Bounds on a site's share of records in each level, with the axes (stratum, part)."""
 
     lower_shares: Floats
     # It is infinite unless the site releases no such record.
@@ -48,7 +43,7 @@ class ValueRanges(NamedTuple):
 def measure_value_ranges(
     dictionary: Dictionary, roster_strata: Sequence[Stratum], strata: Sequence[LoadedStratum], sites: Indices
 ) -> dict[int, ValueRanges]:
-    """Return the ranges of each date, and of each variable with three or more levels, if they differ."""
+    """Return the ranges of each variable with three or more levels, if they differ."""
     if len(set(sites.tolist())) <= _MIN_SITE_COUNT:
         return {}
     locator = EffectLocator(dictionary, roster_strata, strata)
@@ -56,16 +51,10 @@ def measure_value_ranges(
     stops = np.cumsum([len(item.levels) for item in dictionary.variables])
     level_counts, ranges = np.split(np.array([item.level_counts for item in strata]), stops[:-1], axis=1), {}
     for variable, counts in enumerate(level_counts):
-        if counts.shape[1] > 2:
-            rows = np.flatnonzero(counts.any(axis=1))
-            shares = _measure_levels(counts[rows], noises[rows])
-        elif dictionary.names[variable] in dictionary.dates:
-            rows = np.flatnonzero([variable in item.date_marginals for item in strata])
-            shares = _measure_periods(
-                [strata[row].date_marginals[variable] for row in rows.tolist()], noises[rows]
-            )
-        else:
+        if counts.shape[1] <= 2:
             continue
+        rows = np.flatnonzero(counts.any(axis=1))
+        shares = _measure_levels(counts[rows], noises[rows])
         is_uneven = _SHARE_RATIO * shares[1].min(axis=0, initial=1) < shares[0].max(axis=0, initial=0)
         if is_uneven.any():
             by_site = np.zeros((2, sites[-1] + 1, np.count_nonzero(is_uneven)))
@@ -82,19 +71,6 @@ def _get_count_noise(marginal_answer: Arrays) -> float:
 def _measure_levels(counts: Indices, noises: Floats) -> tuple[Floats, Floats]:
     totals = counts.sum(axis=1, keepdims=True)
     return (counts / totals, np.where(counts > 0, np.inf, GATE_NOISE_RATIO * noises[:, None] / totals))
-
-
-def _measure_periods(marginals: Sequence[Marginal], noises: Floats) -> tuple[Floats, Floats]:
-    """The periods are the dates above each cohort's quantile 0.84, and those below each quantile 0.16."""
-    quantiles = np.reshape([item.quantiles for item in marginals], (-1, len(QUANTILE_PROBABILITIES)))
-    inner, outer = (
-        np.hstack([quantiles[:, [upper]], -quantiles[:, [lower]]]).repeat(len(quantiles), axis=1)
-        for upper, lower in ((UPPER_INDEX, LOWER_INDEX), (-2, 1))
-    )
-    limits = np.append(quantiles[:, UPPER_INDEX], -quantiles[:, LOWER_INDEX])
-    rank_noises = RANK_NOISE_RATIO * noises / [item.observed_count for item in marginals]
-    tails = QUANTILE_PROBABILITIES[1] + 2 * rank_noises[:, None]
-    return (QUANTILE_PROBABILITIES[LOWER_INDEX] * (inner >= limits), np.where(outer < limits, tails, np.inf))
 
 
 def find_out_of_range_strata(
