@@ -7,12 +7,13 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | Entry | Subject |
 |---|---|
 | [adjustment-sets](adjustment-sets.md) | Adjustment sets on a graph that is not a complete PAG |
+| [after-publication](after-publication.md) | Exports and readers fork from the search's worker; why `verify` is bound by the explanations |
 | [altered-values](altered-values.md) | Values that an exporting tool has altered |
 | [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
 | [answer-timing](answer-timing.md) | Keeping the time of an answer from showing a cohort's size |
 | [audit-trail](audit-trail.md) | The audit trail |
-| [baseline](baseline.md) | Baseline |
 | [baseline-hazard](baseline-hazard.md) | A piecewise baseline hazard |
+| [baseline](baseline.md) | Baseline |
 | [bias-bound](bias-bound.md) | One bias bound, and a kernel for large sets |
 | [boot-gate](boot-gate.md) | The boot gate |
 | [certificates](certificates.md) | Certificates and clocks |
@@ -32,6 +33,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [coordinator-state](coordinator-state.md) | Keeping the replicated state small |
 | [date-shapes](date-shapes.md) | Shapes of dates at sites that differ |
 | [decided-tests](decided-tests.md) | Finding a decided test by key |
+| [derivation-speed](derivation-speed.md) | The speed of the plan's two derivations, and work while the sites compute |
 | [effect-tails](effect-tails.md) | Tails that a marginal invents, omits or suppresses |
 | [end-to-end-speed](end-to-end-speed.md) | End-to-end speed |
 | [epochs](epochs.md) | Epochs: five years of nightly graphs on one budget |
@@ -40,8 +42,10 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [false-edges-and-churn](false-edges-and-churn.md) | False edges, wrong marks and churn |
 | [false-separations](false-separations.md) | When a separation is too doubtful to publish |
 | [family-method](family-method.md) | The skeleton from family regressions |
+| [family-pass-limit](family-pass-limit.md) | How near the family rounds are to their limit, and what did not help |
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
 | [family-tables](family-tables.md) | One table for a variable and its neighbours |
+| [fault-campaign-of-0.10.0](fault-campaign-of-0.10.0.md) | Fault campaign of 0.10.0 |
 | [fault-campaign-of-0.2.0](fault-campaign-of-0.2.0.md) | The fault campaign before release 0.2.0 |
 | [fault-campaign-of-0.3.0](fault-campaign-of-0.3.0.md) | The fault campaigns before release 0.3.0 |
 | [fault-campaign-of-0.4.0](fault-campaign-of-0.4.0.md) | The fault campaign before release 0.4.0 |
@@ -50,9 +54,9 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [fault-campaign-of-0.7.0](fault-campaign-of-0.7.0.md) | Fault campaign of 0.7.0 |
 | [fault-campaign-of-0.8.0](fault-campaign-of-0.8.0.md) | Fault campaign of 0.8.0 |
 | [fault-campaign-of-0.9.0](fault-campaign-of-0.9.0.md) | Fault campaign of 0.9.0 |
-| [fault-campaign-of-0.10.0](fault-campaign-of-0.10.0.md) | Fault campaign of 0.10.0 |
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
+| [full-size-of-0.11.0](full-size-of-0.11.0.md) | Release 0.11.0 at full size and at its limits |
 | [full-size](full-size.md) | The first user's full size |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
@@ -66,6 +70,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [large-networks](large-networks.md) | 200 sites, 1,000 variables and 100 million rows |
 | [ledger-protocol](ledger-protocol.md) | The ledger protocol |
 | [local-cluster](local-cluster.md) | The local cluster's processes and ports |
+| [many-connections](many-connections.md) | 500 sites without an election |
 | [marks-from-sampled-orders](marks-from-sampled-orders.md) | Marks from sampled orders and paired tests |
 | [mask-floor](mask-floor.md) | The noise floor for variables that are missing together, subgroups and profiles |
 | [membership](membership.md) | Membership changes |
@@ -114,6 +119,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [row-level-statistic](row-level-statistic.md) | Which statistic a row-level test releases |
 | [score-intervals](score-intervals.md) | Odds ratios from score intervals |
 | [search-against-oracles](search-against-oracles.md) | What exact oracles and the older tests found in the order search |
+| [search-arrays](search-arrays.md) | The tests of all pairs as arrays |
 | [search-cancellation](search-cancellation.md) | Edges that a common effect cancels |
 | [search-colliders](search-colliders.md) | Deciding colliders |
 | [search-hubs](search-hubs.md) | Hubs |
@@ -137,9 +143,11 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [sparse-variables](sparse-variables.md) | Noise on sparse variables |
 | [steward-commands](steward-commands.md) | What a retraction names, and how a restriction is delivered |
 | [storage-growth](storage-growth.md) | Years of nightly searches |
+| [stored-form](stored-form.md) | A site's work before a search |
 | [studies](studies.md) | Several studies on one cluster |
 | [test-changes-of-0.8.0](test-changes-of-0.8.0.md) | Review of the test changes of release 0.8.0 |
 | [test-changes-of-0.9.0](test-changes-of-0.9.0.md) | Audit of the test changes and the access code of 0.9.0 |
+| [tests-without-power](tests-without-power.md) | Why such a pair is `never_observed`, and why 200 small sites confirm few edges |
 | [unbiased-moments](unbiased-moments.md) | A norm bound that does not correlate independent causes |
 | [unmodelled-terms](unmodelled-terms.md) | Wrong answers from terms that a family lacks |
 | [user-mistakes](user-mistakes.md) | What a first use from the manual found |
@@ -149,4 +157,5 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [whole-run-timings](whole-run-timings.md) | Timings of the whole run, by release |
 | [whole-studies](whole-studies.md) | The family method on whole studies |
 | [witnessed-log-positions](witnessed-log-positions.md) | Sites and clients witness the log |
+| [wrong-claims-that-remain](wrong-claims-that-remain.md) | Cancellations, unheld sets, scores and small studies: what no rule can fix |
 | [yardsticks](yardsticks.md) | Yardsticks for dense and real data |
