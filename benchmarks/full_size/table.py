@@ -82,12 +82,18 @@ def format_table(layout, trial_directories, link_megabits):
         window = last.started_at, last.started_at + most, rate
         # The snapshots of one machine follow each other, so the window fits only the slowest one's machine.
         names = [last.node] if phase == "snapshot" else [names[0] for names in layout.machines]
+        starts = {name: last.started_at for name in names} | {
+            span.node: span.started_at for span in site_spans
+        }
+        site_shares = [
+            measure_shares(counters[name], starts[name], starts[name] + most, rate) for name in names
+        ]
         cells = [
             title,
             *((f"{half:.1f}", f"{most:.1f}") if site_spans else ("", "")),
             f"{totals[phase]:.1f}",
             f"{limits[phase]:.1f}",
-            format_shares(np.mean([measure_shares(counters[name], *window) for name in names], axis=0)),
+            format_shares(np.mean(site_shares, axis=0)),
             format_shares(np.max([measure_shares(samples, *window) for samples in replicas], axis=0)),
             describe_last(layout, last, counters, rate) if site_spans else "",
         ]

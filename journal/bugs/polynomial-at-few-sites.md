@@ -9,3 +9,6 @@
 **Cause.** Only those sites keep the polynomial of the date that decides the moment test. The [replication check](../site-replication.md) uses only cells that most sites have, so it judges the much weaker linear effect, whose odds stay under 1.
 
 **Test.** `test_temporary_offset_at_three_sites_gives_no_edge` in `tests/accuracy/test_site_ranges.py` is expected to fail.
+
+On seeds 1604 to 1615, commit b117a665 and the parent of 409dd0de give this false edge in 0 of 12 searches. Commits 409dd0de and 80778698 give it in 2, and several commits between them in 5.
+So it came with the rules for [tests without power](../tests-without-power.md) or for derived variables, which were kept because they remove more wrong claims. Which rule causes it was not traced.
