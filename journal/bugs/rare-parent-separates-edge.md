@@ -12,3 +12,6 @@
 The pair is still `separated` if diet is also a strong cause of dose, or if six of the eight sites hold it. The main search did that before this rule too.
 
 **Test.** `test_set_that_only_sites_without_the_effect_hold_separates_no_edge` in `tests/discovery/test_site_replication.py`.
+
+**Still open.** The rule covers only the moment tests of that search. A family test given diet, at the three sites, still separates the pair on 1 of 8 seeds, and `rare_parent_separates_edge.py` exits with 1 on its default seed.
+`test_family_that_only_sites_without_the_effect_hold_separates_no_edge` is expected to fail.

@@ -14,6 +14,7 @@ from fedcausal.protocol.tester import Verdict
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
 from tests.accuracy.test_clinical_shapes import create_sparse_season_case, draw_binary
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 PAIR_COUNT = 15
 
@@ -108,6 +109,20 @@ def test_effects_of_a_condition_that_is_rarer_at_the_site_that_records_it_are_no
     assert find_errors(case, search_case(case, (100_000,) * 3, 1701).graph) == {
         "unresolved": ["x-y (no edge)"]
     }
+
+
+@mark_open_bug("an empty column counts as evidence that a condition is rare")
+def test_effects_of_a_condition_whose_column_is_empty_at_their_sites_are_not_adjacent():
+    def generate_columns(rng, row_count, site_index):
+        condition = rng.random(row_count) < (0.1 if site_index else 0.02)
+        columns = {"other": rng.normal(size=row_count)}
+        if site_index:
+            columns |= {name: draw_binary(rng, 3 * condition - 1.2) for name in "xy"}
+        return columns | {"condition": np.where(site_index, np.nan, condition)}
+
+    case = Case(generate_columns, "condition>x condition>y", {"condition": ("binary", 2)})
+    errors = find_errors(case, search_case(case, (100_000,) * 3, 1701).graph)
+    check_promise(errors == {"unresolved": ["x-y (no edge)"]}, errors)
 
 
 def test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power():
