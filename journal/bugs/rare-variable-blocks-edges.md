@@ -1,6 +1,6 @@
 # A rare condition that one site releases left strong edges unresolved
 
-**Found by** tracing why [200 small sites](../tests-without-power.md#why-200-small-sites-confirm-so-little) confirm few edges.
+**Found by** tracing why [200 small sites](../tests-without-power.md#why-200-small-sites-confirm-so-little) confirm few edges. Open.
 
 **Symptom.** With 1,000 variables, 210 pairs were `unresolved` only because no site held them with a possible separator. 209 were true edges.
 
@@ -17,3 +17,5 @@ Without that, an independent test, by a model, got a false edge in 12 of 12 sear
 **Cost.** None in the other studies. The condition on the columns costs 2 of 58 `adjacent` clear edges with 200 variables at 200 sites (seed 1701).
 
 **Tests.** `test_rare_condition_that_only_another_site_releases_leaves_a_strong_edge_adjacent` and `test_effects_of_a_condition_that_is_rarer_at_the_site_that_records_it_are_not_adjacent` in `tests/accuracy/test_low_power.py`.
+
+The bound was [then removed](empty-column-bounds-common-cause.md), so the first of these tests is expected to fail.

@@ -85,7 +85,6 @@ class GaussianTester:
             square_correlations=np.zeros((count, count)),
             undetected_effects=np.zeros((count, count)),
             row_counts=np.full(len(is_held), _ROW_COUNT),
-            has_column=is_held,
         )
 
     def _compute_records(self, batch):

@@ -79,6 +79,7 @@ def test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_thei
     assert len(graph.separated) <= 50 * 49 / 2 / 100
 
 
+@mark_open_bug("a condition that only another site releases counts as a possible separator")
 def test_rare_condition_that_only_another_site_releases_leaves_a_strong_edge_adjacent():
     def generate_columns(rng, row_count, site_index):
         columns = {"other": rng.normal(size=row_count), "rare": rng.random(row_count) < 0.005}
@@ -91,9 +92,9 @@ def test_rare_condition_that_only_another_site_releases_leaves_a_strong_edge_adj
 
     assert graph.never_observed == (("cause", "rare"), ("effect", "rare"))
     assert graph.latent_variables == ()
-    assert [(edge.source, edge.target, edge.status) for edge in graph.edges] == [
-        ("cause", "effect", "adjacent")
-    ]
+    [edge] = graph.edges
+    assert (edge.source, edge.target) == ("cause", "effect")
+    check_promise(edge.status == "adjacent", edge.status)
 
 
 @pytest.mark.parametrize("prevalences", [(0.02, 0.1), (0.05, 0.2)])
@@ -111,7 +112,6 @@ def test_effects_of_a_condition_that_is_rarer_at_the_site_that_records_it_are_no
     }
 
 
-@mark_open_bug("an empty column counts as evidence that a condition is rare")
 def test_effects_of_a_condition_whose_column_is_empty_at_their_sites_are_not_adjacent():
     def generate_columns(rng, row_count, site_index):
         condition = rng.random(row_count) < (0.1 if site_index else 0.02)
@@ -122,7 +122,7 @@ def test_effects_of_a_condition_whose_column_is_empty_at_their_sites_are_not_adj
 
     case = Case(generate_columns, "condition>x condition>y", {"condition": ("binary", 2)})
     errors = find_errors(case, search_case(case, (100_000,) * 3, 1701).graph)
-    check_promise(errors == {"unresolved": ["x-y (no edge)"]}, errors)
+    assert errors == {"unresolved": ["x-y (no edge)"]}
 
 
 def test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power():

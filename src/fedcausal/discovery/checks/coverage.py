@@ -1,6 +1,5 @@
 """Checks for separators that the challenges of the parents cannot reach."""
 
-import math
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
@@ -11,14 +10,11 @@ from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family.verdicts import Test, TestKey
-from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.moment.surrogate import measure_correlation_norm
 from fedcausal.protocol.tester import Verdict
 
 # A variable explains an effect up to its correlation with one end. Several together can explain more.
 _EXPLAINED_RATIO = 2.0
-# The means of a variable at the two levels of a binary one differ by at most this many standard deviations.
-_MAX_LEVEL_SHIFT = 3.0
 
 
 def check_remote_sets(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -66,14 +62,14 @@ def _list_obstacles(
     `excluded_sets[a]` has a, and each such b.
 
     If S and w separate x from y, the partial correlation of x and y given S is the product of those of w
-    with each of them. An unobserved factor can be as large as the variables' prevalences allow.
+    with each of them. An unobserved factor can be as large as 1.
     """
     (x, y, given, _), (is_linked, _, is_excluded) = test.key, evidence.neighbourhoods
     is_candidate, is_common = ~(is_excluded[:, x] & is_excluded[:, y]), is_linked[x] & is_linked[y]
 
     def measure_correlation(first: int, second: int, members: frozenset[int]) -> float:
         if is_unobserved[first, second]:
-            return _bound_correlation(evidence.summary, first, second)
+            return 1.0
         observed = members - excluded_sets[first]
         return measure_correlation_norm(evidence.summary, first, second, observed, None)
 
@@ -107,22 +103,6 @@ def _list_obstacles(
             others = np.flatnonzero(may_join.any(axis=0) & is_unobserved[:, variable]).tolist()
             if others and can_explain(variable, others):
                 yield variable
-
-
-def _bound_correlation(summary: Summary, first: int, second: int) -> float:
-    """Return the largest correlation that the prevalences allow. For two binary variables, that is the
-    Frechet bound. A condition that only the largest site releases is too rare to explain a strong edge.
-
-    The prevalence of `first` is from other sites than those of `second`. Only the count gate shows that it is
-    rare at those too, so the bound needs a column for `first` in most records of `second`.
-    """
-    if summary.column_shares[second, first] <= 0.5:
-        return 1.0
-    shares = [min(item, 1 - item) for item in summary.prevalences[[first, second]].tolist() if item > 0]
-    if len(shares) == 2:
-        smaller, larger = sorted(share / (1 - share) for share in shares)
-        return math.sqrt(smaller / larger)
-    return min(_MAX_LEVEL_SHIFT * math.sqrt(shares[0] * (1 - shares[0])), 1.0) if shares else 1.0
 
 
 COVERAGE_CHECKS = (check_remote_sets, check_unadjusted_tests, check_unobserved_variables)
