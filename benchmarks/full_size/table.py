@@ -82,9 +82,7 @@ def format_table(layout, trial_directories, link_megabits):
         window = last.started_at, last.started_at + most, rate
         # The snapshots of one machine follow each other, so the window fits only the slowest one's machine.
         names = [last.node] if phase == "snapshot" else [names[0] for names in layout.machines]
-        starts = {name: last.started_at for name in names} | {
-            span.node: span.started_at for span in site_spans
-        }
+        starts = dict.fromkeys(names, last.started_at) | {span.node: span.started_at for span in site_spans}
         site_shares = [
             measure_shares(counters[name], starts[name], starts[name] + most, rate) for name in names
         ]
