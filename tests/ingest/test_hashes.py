@@ -83,7 +83,7 @@ def test_record_hashes_are_equal_exactly_for_equal_values_in_any_stored_form(tmp
     _, groups = np.unique(np.nan_to_num(np.array(respelled).T, nan=99), axis=0, return_inverse=True)
     assert (
         len(set(hashes.tolist()))
-        == len(set(zip(hashes, groups, strict=True)))
+        == len(set(zip(hashes, groups.ravel(), strict=True)))
         == groups.max() + 1
         < row_count
     )
