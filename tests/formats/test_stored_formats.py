@@ -43,6 +43,7 @@ EARLIER_COMMITS = {
     "0.8.0": "23f69ef",
     "0.9.0": "597fe65",
     "0.10.0": "70a0624",
+    "0.11.0": "16c93f8",
 }
 RELEASES = sorted(
     (path.name.removesuffix(".tar.xz") for path in Path(__file__).parent.glob("*.tar.xz")),

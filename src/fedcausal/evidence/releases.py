@@ -15,6 +15,7 @@ _RELEASES = {
     8: "commit 23f69ef",
     9: "commit 597fe65",
     10: "commit 70a0624",
+    11: "commit 16c93f8",
 }
 
 

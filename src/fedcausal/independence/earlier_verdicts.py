@@ -1,4 +1,4 @@
-"""The summaries of stored tests of test code versions 1 to 10, by the rules of those versions.
+"""The summaries of stored tests of test code versions 1 to 11, by the rules of those versions.
 
 A decided test reads the same in every later release. So the rules and constants here belong to the stored
 format, share nothing with `verdicts.py` or `parameters.py`, and never change.
@@ -18,7 +18,7 @@ from fedcausal.protocol.settings import Thresholds
 from fedcausal.protocol.test_keys import list_keys
 from fedcausal.protocol.tester import TestBatch
 
-LAST_EARLIER_VERSION = 10
+LAST_EARLIER_VERSION = 11
 
 
 class _Bounds(NamedTuple):
@@ -50,7 +50,7 @@ def summarize_earlier_tests(
     comparison_count = 4 * max(len(names) * (len(names) - 1) // 2, 1)
     records = get_records(batch)
     if version >= 8:
-        judgement = _judge_versions_8_to_10(records, comparison_count, thresholds)
+        judgement = _judge_versions_8_to_11(records, comparison_count, thresholds)
     else:
         no_variables = np.empty((len(batch), 0), np.int16)
         pairs = get_records(TestBatch(batch.x, batch.y, no_variables, no_variables))
@@ -82,7 +82,7 @@ def summarize_earlier_tests(
     return summaries
 
 
-def _judge_versions_8_to_10(records: Records, comparison_count: int, thresholds: Thresholds) -> _Judgement:
+def _judge_versions_8_to_11(records: Records, comparison_count: int, thresholds: Thresholds) -> _Judgement:
     tail = min(NormalDist().cdf(-5.0), 0.01 / comparison_count) * thresholds.alpha / 0.01
     critical_z, is_testable = round(-NormalDist().inv_cdf(max(tail, 1e-300)), 4), records["site_count"] > 0
     stored_effect, null_z = records["effect"].astype(float), min(3.5, critical_z)

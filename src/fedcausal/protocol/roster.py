@@ -18,7 +18,7 @@ from fedcausal.protocol.extraction import Extraction
 # next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
 ANSWER_CODE_VERSION = 4
 # Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
-TEST_CODE_VERSION = 11
+TEST_CODE_VERSION = 12
 
 
 class NoisePlan(msgspec.Struct, frozen=True):

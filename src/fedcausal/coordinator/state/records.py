@@ -27,8 +27,8 @@ from fedcausal.protocol.study_names import DEFAULT_STUDY
 # Of snapshots and log entries. A cluster keeps its version until UpgradeFormat, and until then every
 # entry must have the same effect on a replica of the previous release.
 # It also rises with the version of tests or graphs, which a replica of the previous release cannot serve.
-STATE_FORMAT_VERSION = 11
-READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11)
+STATE_FORMAT_VERSION = 12
+READABLE_FORMAT_VERSIONS = (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
 
 
 class Identity(msgspec.Struct):
