@@ -30,21 +30,21 @@ groups:
         expr: min by (role) (fedcausal_token_expiry_time_seconds) - time() < 7 * 86400
         annotations: {summary: "A token with the role {{ $labels.role }} expires within 7 days. Run `fedcausal cluster identities`."}
       - alert: FedcausalSearchPaused
-        expr: max(fedcausal_searches{state="paused"}) > 0
+        expr: max by (study) (fedcausal_searches{state="paused"}) > 0
         for: 30m
         annotations: {summary: "A search is paused. Run `fedcausal search status` for the cause."}
       - alert: FedcausalSearchFailed
-        expr: max(fedcausal_searches{state="failed"}) > max(fedcausal_searches{state="failed"} offset 12h)
+        expr: max by (study) (fedcausal_searches{state="failed"}) > max by (study) (fedcausal_searches{state="failed"} offset 12h)
         annotations: {summary: "A search failed in the last 12 hours. Run `fedcausal search list`."}
       - alert: FedcausalGraphPublished
-        expr: max(changes(fedcausal_last_publication_time_seconds[15m])) > 0
+        expr: max by (study) (changes(fedcausal_last_publication_time_seconds[15m])) > 0
         labels: {severity: info}
         annotations: {summary: "A new official graph is published. Run `fedcausal graph show`."}
       - alert: FedcausalGraphStale
-        expr: time() - max(fedcausal_last_publication_time_seconds > 0) > 2 * 86400
+        expr: time() - max by (study) (fedcausal_last_publication_time_seconds > 0) > 2 * 86400
         annotations: {summary: "The official graph is over two days old. Run `fedcausal search list`."}
       - alert: FedcausalApprovalNeeded
-        expr: max by (site) (fedcausal_site_needs_approval) == 1
+        expr: max by (site, study) (fedcausal_site_needs_approval) == 1
         for: 30m
         annotations: {summary: "Site {{ $labels.site }} needs an approval. Its steward runs `fedcausal site status`."}
       - alert: FedcausalBudgetLow
@@ -55,7 +55,7 @@ groups:
         for: 15m
         annotations: {summary: "The webhook accepts no notification. Run `fedcausal cluster webhook`."}
       - alert: FedcausalSiteOffline
-        expr: max by (site) (fedcausal_site_is_online) == 0
+        expr: max by (site, study) (fedcausal_site_is_online) == 0
         for: 1h
         annotations: {summary: "Site {{ $labels.site }} is not polling."}
       - alert: FedcausalAuditFailing

@@ -1,4 +1,5 @@
-# Open: a backup holds the webhook's URL
+# A backup held the webhook's URL
+
 
 **Found by** a review of the documents and the journal, by a model.
 
@@ -6,6 +7,6 @@
 
 **Cause.** `encode_backup_state` encrypts the bundle key and drops the sign-in provider, but keeps the webhook as plain text.
 
-**Fix.** None yet.
+**Fix.** From state format 12 the replica encrypts it for the authority, like the bundle key. Dropping it would end the notifications after a restore without notice. Earlier backups still hold it.
 
-**Test.** `test_backup_does_not_hold_the_webhook_url` in `tests/coordinator/test_open_bugs.py` is an expected failure.
+**Test.** `test_backup_holds_the_webhook_url_only_for_the_authority`.

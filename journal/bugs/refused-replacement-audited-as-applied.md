@@ -1,4 +1,5 @@
-# Open: a refused `add-replica` or `replace-replica` is audited as applied
+# A refused `add-replica` or `replace-replica` was audited as applied
+
 
 **Found by** an independent test, by a model.
 
@@ -6,6 +7,6 @@
 
 **Cause.** `SetReplicaUrl` is committed before the membership change is checked.
 
-**Fix.** None yet.
+**Fix.** `change_membership` commits the URL only after all its checks, and repeats them before the proposal. A change that then fails, such as when a member stops in that moment, still has the entry.
 
-**Test.** An expected failure in `tests/coordinator/test_operator_commands.py`.
+**Test.** `test_refused_replacement_is_audited_as_refused`.

@@ -1,7 +1,9 @@
 """The audit trail's content, its limits, and the detection of altered blocks."""
 
 import asyncio
+import shutil
 import sqlite3
+import threading
 import time
 from contextlib import closing
 
@@ -11,6 +13,7 @@ import pytest
 from fedcausal.api import endpoints as api
 from fedcausal.api.audit import AuditEntry, BlockRequest
 from fedcausal.coordinator.audit import limiter
+from fedcausal.coordinator.audit import trail as trail_module
 from fedcausal.coordinator.audit.report import TrailCopy, find_problems, list_records
 from fedcausal.coordinator.audit.trail import AuditTrail, ChainWriter
 from fedcausal.transport.tokens import create_token, hash_token
@@ -226,3 +229,46 @@ def test_entries_wait_for_an_unusable_directory_and_a_corrupt_file_is_replaced(t
         return copy
 
     assert len(list_records(asyncio.run(record_entries()), bool)) == 1
+
+
+async def list_stored_paths(directory):
+    """Return the paths that a process finds which starts from `directory`."""
+    trail = AuditTrail(directory, "replica-1", 1 << 30, list)
+    await trail.flush_entries()
+    copy = await read_copy(trail)
+    await trail.close()
+    assert not find_problems(copy, {})
+    return [record.path for record in list_records(copy, bool)]
+
+
+def test_entry_of_a_served_read_survives_a_crash_once(tmp_path, monkeypatch):
+    # The crash precedes the next periodic flush.
+    monkeypatch.setattr(trail_module, "FLUSH_INTERVAL", 3600)
+    monkeypatch.setattr(trail_module, "STAGING_TIMEOUT", 60)
+    with Cluster(tmp_path / "cluster", DICTIONARY) as cluster:
+        directory = cluster.layout.replica_directories["replica-1"] / "audit"
+        api.LIST_SCHEDULES.call(cluster.analyst)
+        cluster.run_coroutine(cluster.nodes["replica-1"].audit_trail.flush_entries())
+        api.LIST_SEARCHES.call(cluster.analyst)
+        # A copy has what a crash would leave.
+        crashed_directory = shutil.copytree(directory, tmp_path / "crashed")
+    for start_directory in (crashed_directory, crashed_directory, directory):
+        paths = asyncio.run(list_stored_paths(start_directory))
+        assert (paths.count("/v1/schedules"), paths.count("/v1/searches")) == (1, 1)
+
+
+def test_stalled_disk_delays_only_the_first_reads_and_loses_no_entry(tmp_path, monkeypatch):
+    async def persist_entries():
+        trail, is_released = AuditTrail(tmp_path, "replica-1", 1 << 30, list), threading.Event()
+        stall = trail._run_in_thread(is_released.wait)
+        await trail.persist_entry(create_entry())
+        # A coroutine that waits for nothing ends at its first step.
+        with pytest.raises(StopIteration):
+            trail.persist_entry(create_entry("bob")).send(None)
+        assert not stall.done()
+        is_released.set()
+        await trail.close()
+
+    monkeypatch.setattr(trail_module, "STAGING_TIMEOUT", 0.05)
+    asyncio.run(persist_entries())
+    assert asyncio.run(list_stored_paths(tmp_path)) == ["/v1/sites"] * 2

@@ -5,6 +5,7 @@ import os
 import pytest
 
 from fedcausal.api import endpoints as api
+from fedcausal.api import webhooks
 from fedcausal.api.site_messages import Offer
 from fedcausal.coordinator.sites.exclusions import find_offer_exclusion
 from fedcausal.coordinator.state.commands.administration import InviteIdentity, SetToken, UpgradeFormat
@@ -63,7 +64,6 @@ def test_admin_token_that_accepts_a_rollback_keeps_its_expiry():
     assert machine.state.identities["ops"].expires_at == 1060.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SetReplicaUrl is committed before the checks")
 def test_refused_replacement_is_audited_as_refused(cluster):
     address = cluster.reserve_address()
     request = api.MemberRequest(address.url, address.peer_address, cluster.find_leader_id())
@@ -85,3 +85,22 @@ def test_restore_reports_a_truncated_audit_trail(tmp_path):
         result = run_command("cluster", "restore", tmp_path / "backup", cluster.directory, *options)
     assert result.exit_code == 2 and "audit trail" in " ".join(result.stderr.split())
     assert not (tmp_path / "restored").exists()
+
+
+def test_backup_holds_the_webhook_url_only_for_the_authority(tmp_path):
+    with Cluster(tmp_path / "cluster", DICTIONARY) as cluster:
+        url = f"http://127.0.0.1:{cluster.reserve_address().api_port}/receiver-token"
+        webhooks.SET_WEBHOOK.call(cluster.admin, webhooks.WebhookRequest(url))
+        admin_path = cluster.layout.get_credential_path("admin")
+        assert run_command("cluster", "backup", tmp_path / "backup", "-c", admin_path).exit_code == 0
+        assert not any(b"receiver-token" in data for data in read_files(tmp_path / "backup"))
+        cluster.stop_replica("replica-1")
+        options = "-o", tmp_path / "restored", "--replica", format_address(cluster.addresses[0])
+        assert (
+            run_command("cluster", "restore", tmp_path / "backup", cluster.directory, *options).exit_code == 0
+        )
+    assert any(url.encode() in data for data in read_files(tmp_path / "restored"))
+
+
+def read_files(directory):
+    return [path.read_bytes() for path in directory.rglob("*") if path.is_file()]

@@ -117,7 +117,7 @@ def test_each_event_is_delivered_through_an_outage_and_a_failover(
     wait_until(has_current_metrics)
     wait_until(lambda: run_operator_command("webhook", "--json").decode_json()["pending_count"] == 0)
     assert all(
-        set(body) == {"id", "event", "subject", "cluster_id", "created_at", "text"}
+        set(body) == {"id", "event", "subject", "cluster_id", "created_at", "text", "study"}
         for body in receiver.bodies
     )
     events = [

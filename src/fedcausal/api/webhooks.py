@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from fedcausal.api.endpoints import Endpoint
+from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 DEFAULT_STALE_AFTER = 2 * 86400.0
 
@@ -31,6 +32,7 @@ class Notification(msgspec.Struct, frozen=True):
     cluster_id: str
     created_at: float
     text: str
+    study: str = DEFAULT_STUDY
 
 
 class WebhookRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -22,8 +22,7 @@ from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.listener import accept_connections
 from fedcausal.coordinator.node import Node
-from fedcausal.coordinator.searches.engine_preload import preload_engines
-from fedcausal.coordinator.searches.plan_standby import follow_derivations
+from fedcausal.coordinator.search_preparation import prepare_searches
 from fedcausal.coordinator.web_listener import WebListener
 from fedcausal.coordinator.workers.remote.credential import POOL_DIRECTORY_NAME
 from fedcausal.protocol.errors import FedcausalError, InputError
@@ -120,12 +119,8 @@ async def serve_replica(
                 node.store.log.wait_until_stopped(),
                 repeat_duty(node.services.keep_spare_worker),
                 repeat_duty(_keep_gateway, node, directory, bind_host),
-                repeat_duty(node.services.follow_searches, node.has_remote_leader),
+                repeat_duty(prepare_searches, node),
                 repeat_duty(node.services.preload_official_graph, node.has_own_host),
-                repeat_duty(follow_derivations, node.services, node.has_remote_leader),
-                repeat_duty(
-                    preload_engines, node.services, lambda: node.is_leading or node.has_remote_leader()
-                ),
             )
         ]
         try:

@@ -5,7 +5,7 @@
 """
 
 import asyncio
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, Protocol
@@ -201,10 +201,21 @@ class ReplicatedLog(Protocol):
     def is_api_busy(self, peer_id: str) -> bool:
         """Return the peer's last report of its load."""
 
-    async def add_member(self, replica_id: str, address: str) -> None:
-        """On the leader, add a running replica that has an empty data directory. Ids are never reused."""
+    async def add_member(
+        self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        """On the leader, add a running replica that has an empty data directory. Ids are never reused.
 
-    async def replace_member(self, removed_id: str, replica_id: str, address: str) -> None:
+        `before_proposal` runs once the change has passed its checks.
+        """
+
+    async def replace_member(
+        self,
+        removed_id: str,
+        replica_id: str,
+        address: str,
+        before_proposal: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
         """On the leader, remove a member and add another in one step."""
 
     async def remove_member(self, replica_id: str) -> None:

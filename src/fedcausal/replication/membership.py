@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.replication.driver import Driver
@@ -95,17 +96,29 @@ def _check_quorum(driver: Driver, current: Membership, changed: Membership) -> N
         )
 
 
-async def change_membership(driver: Driver, removed_id: str | None, addition: tuple[str, str] | None) -> None:
+async def change_membership(
+    driver: Driver,
+    removed_id: str | None,
+    addition: tuple[str, str] | None,
+    before_proposal: Callable[[], Awaitable[None]] | None = None,
+) -> None:
+    def check_change() -> Membership | None:
+        current = _get_current_membership(driver)
+        if (changed := _build_membership(current, removed_id, addition)) == current:
+            return None
+        _check_quorum(driver, current, changed)
+        return changed
+
     current = _get_current_membership(driver)
     if removed_id == driver.core.replica_id:
         raise InputError(f"replica {removed_id!r} is the leader: stop it, then repeat the request")
     _build_membership(current, removed_id, addition)
     if addition is not None and addition[0] not in current.addresses:
         await _contact_replica(driver, *addition)
-    current = _get_current_membership(driver)
-    changed = _build_membership(current, removed_id, addition)
-    if changed != current:
-        _check_quorum(driver, current, changed)
+    if before_proposal:
+        check_change()
+        await before_proposal()
+    if changed := check_change():
         await _wait_for_slot(driver, driver.core.propose_membership(changed))
     # Until a majority has stored that the change is chosen, a restart still needs the old members.
     _check_leadership(driver)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -195,11 +195,19 @@ class Replica:
         presence = self._driver.peers.get_presence(peer_id)
         return presence is not None and presence.is_api_busy
 
-    async def add_member(self, replica_id: str, address: str) -> None:
-        await membership.change_membership(self._driver, None, (replica_id, address))
+    async def add_member(
+        self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        await membership.change_membership(self._driver, None, (replica_id, address), before_proposal)
 
-    async def replace_member(self, removed_id: str, replica_id: str, address: str) -> None:
-        await membership.change_membership(self._driver, removed_id, (replica_id, address))
+    async def replace_member(
+        self,
+        removed_id: str,
+        replica_id: str,
+        address: str,
+        before_proposal: Callable[[], Awaitable[None]] | None = None,
+    ) -> None:
+        await membership.change_membership(self._driver, removed_id, (replica_id, address), before_proposal)
 
     async def remove_member(self, replica_id: str) -> None:
         await membership.change_membership(self._driver, replica_id, None)

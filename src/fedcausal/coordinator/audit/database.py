@@ -56,6 +56,8 @@ CREATE TRIGGER IF NOT EXISTS count_deletion AFTER DELETE ON blocks BEGIN
 END;
 CREATE TABLE IF NOT EXISTS cursors (source TEXT PRIMARY KEY, cursor TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS recorded_writes (request_id TEXT PRIMARY KEY) WITHOUT ROWID;
+-- Entries of served requests that are in no block yet. Each row has a list of them.
+CREATE TABLE IF NOT EXISTS staged_entries (writer_id TEXT NOT NULL, content BLOB NOT NULL);
 """
 
 
@@ -71,10 +73,22 @@ class AuditDatabase:
             self._connection.close()
         self._connection = None
 
-    def add_blocks(self, blocks: Iterable[StoredBlock], request_ids: Iterable[str]) -> None:
-        """`request_ids` are of the applied writes that the blocks record."""
+    def stage_entries(self, writer_id: str, content: bytes) -> None:
+        with self._open_transaction() as connection:
+            connection.execute("INSERT INTO staged_entries VALUES (?, ?)", (writer_id, content))
+
+    def read_staged_entries(self) -> list[tuple[str, bytes]]:
+        with self._open_transaction() as connection:
+            query = "SELECT writer_id, CAST(content AS BLOB) FROM staged_entries ORDER BY rowid"
+            return connection.execute(query).fetchall()
+
+    def add_blocks(
+        self, blocks: Iterable[StoredBlock], request_ids: Iterable[str], writer_ids: Iterable[str] = ()
+    ) -> None:
+        """The blocks record the applied writes `request_ids`, and all staged entries of `writer_ids`."""
         with self._open_transaction() as connection:
             _insert_blocks(connection, blocks)
+            connection.executemany("DELETE FROM staged_entries WHERE writer_id = ?", zip(writer_ids))
             connection.executemany("INSERT OR IGNORE INTO recorded_writes VALUES (?)", zip(request_ids))
 
     def add_page(self, source: str, page: BlockPage) -> None:

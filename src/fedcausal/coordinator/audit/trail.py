@@ -1,4 +1,8 @@
-"""Records one process's audit entries. A request only appends to a list, and one thread does the rest."""
+"""Records one process's audit entries. One thread does all work on the disk.
+
+A served request waits until its entry is staged, in one transaction with those of concurrent requests. A
+periodic flush replaces the staged entries, also those that a crashed process has left, by compressed blocks.
+"""
 
 import asyncio
 import logging
@@ -7,6 +11,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,6 +36,8 @@ logger = logging.getLogger(__name__)
 _Result = TypeVar("_Result")
 
 FLUSH_INTERVAL = 0.5
+# A replica with a stalled disk must keep serving, so no request waits for a transaction older than this.
+STAGING_TIMEOUT = 0.5
 # Seconds between the entries that count refusals: within their quota, and over it.
 _COUNT_INTERVAL, _OVER_QUOTA_COUNT_INTERVAL = 60.0, 3600.0
 _QUOTA_CHECK_INTERVAL = 10.0
@@ -81,20 +88,53 @@ class AuditTrail:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="audit")
         self._limiter = RefusalLimiter(time.monotonic())
         self._pending_entries: dict[AuditCategory, list[AuditEntry]] = defaultdict(list)
+        self._unstaged_entries: list[AuditEntry] = []
+        # Completes when `_unstaged_entries` are on disk.
+        self._next_staging: asyncio.Future[None] | None = None
+        self._staging_task: asyncio.Task[None] | None = None
+        self._staging_deadline = 0.0
+        self._writer_id = secrets.token_hex(8)
         self._last_write_id = ""
         self._counted_at, self._quotas_checked_at = time.monotonic(), -float("inf")
         # Only the executor's thread uses these.
         self._chains: dict[AuditCategory, ChainWriter] = {}
         self._unsaved_blocks: deque[StoredBlock] = deque()
+        # None until the staged entries of earlier processes are read.
+        self._earlier_writer_ids: set[str] | None = None
         self._damaged_blocks: set[StoredBlock] = set()
         # The peers whose trails have been copied from the start since the last damaged block was found.
         self._rewound_ids: set[str] = set()
 
     def record_entry(self, entry: AuditEntry) -> None:
         if entry.status < 400:
-            self._pending_entries["change" if entry.request_id else "access"].append(entry)
+            self._pending_entries[_get_category(entry)].append(entry)
         elif self._limiter.admit_entry(entry, time.monotonic()):
             self._pending_entries["refusal"].append(entry)
+
+    async def persist_entry(self, entry: AuditEntry) -> None:
+        """Record `entry`. If its request succeeded, return once it is on disk, or the disk is failing."""
+        self.record_entry(entry)
+        if entry.status >= 400:
+            return
+        self._unstaged_entries.append(entry)
+        if self._next_staging is None:
+            self._next_staging = asyncio.get_running_loop().create_future()
+        if self._staging_task is None or self._staging_task.done():
+            self._staging_task = asyncio.create_task(self._stage_entries())
+        elif 0 < self._staging_deadline < time.monotonic():
+            return
+        await asyncio.wait([self._next_staging], timeout=2 * STAGING_TIMEOUT)
+
+    async def _stage_entries(self) -> None:
+        while staging := self._next_staging:
+            content = msgspec.msgpack.encode(self._unstaged_entries)
+            self._unstaged_entries, self._next_staging = [], None
+            self._staging_deadline = time.monotonic() + STAGING_TIMEOUT
+            # The next flush reports the error.
+            with suppress(UnavailableError):
+                await self._run_in_thread(self._database.stage_entries, self._writer_id, content)
+            self._staging_deadline = 0.0
+            staging.set_result(None)
 
     async def flush_periodically(self) -> None:
         while True:
@@ -118,11 +158,13 @@ class AuditTrail:
             self._pending_entries["refusal"] += self._limiter.take_counts(time.time())
             self._counted_at = time.monotonic()
         entries, self._pending_entries = self._pending_entries, defaultdict(list)
+        # The thread runs its calls in order, so their requests still wait for this flush.
+        self._unstaged_entries = []
         applied_writes = reversed(self._list_applied_writes())
         writes = list(takewhile(lambda entry: entry.request_id != self._last_write_id, applied_writes))[::-1]
         if writes:
             self._last_write_id = writes[-1].request_id
-        if not (writes or any(entries.values()) or self.error):
+        if not (writes or any(entries.values()) or self.error or self._earlier_writer_ids is None):
             return
         try:
             # The entries exist nowhere else, so a cancellation must not withdraw the call.
@@ -148,6 +190,8 @@ class AuditTrail:
         await self._run_in_thread(self._database.add_page, replica_id, page)
 
     async def close(self) -> None:
+        if self._staging_task:
+            self._staging_task.cancel()
         await self.flush_entries()
         await self._run_in_thread(self._database.close)
         self._executor.shutdown(wait=False)
@@ -173,6 +217,10 @@ class AuditTrail:
 
     def _save_entries(self, entries: dict[AuditCategory, list[AuditEntry]], writes: list[AuditEntry]) -> None:
         """A restart replays applied writes. One that is recorded twice is harmless: readers join by id."""
+        if self._earlier_writer_ids is None:
+            with suppress(UnavailableError):
+                for entry in reversed(self._recover_entries()):
+                    entries[_get_category(entry)].insert(0, entry)
         request_ids = [entry.request_id for entry in writes]
         try:
             recorded_ids = self._database.find_recorded_writes(request_ids)
@@ -187,5 +235,20 @@ class AuditTrail:
         byte_count = sum(len(block.content) for block in self._unsaved_blocks)
         while byte_count > _MAX_UNSAVED_BYTES:
             byte_count -= len(self._unsaved_blocks.popleft().content)
-        self._database.add_blocks(self._unsaved_blocks, request_ids)
+        writer_ids = self._writer_id, *(self._earlier_writer_ids or ())
+        self._database.add_blocks(self._unsaved_blocks, request_ids, writer_ids)
         self._unsaved_blocks.clear()
+
+    def _recover_entries(self) -> list[AuditEntry]:
+        rows = [row for row in self._database.read_staged_entries() if row[0] != self._writer_id]
+        self._earlier_writer_ids, entries = {writer_id for writer_id, _ in rows}, []
+        for _, content in rows:
+            try:
+                entries += msgspec.msgpack.decode(content, type=list[AuditEntry])
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                logger.warning("staged audit entries are damaged", extra={"error": str(error)})
+        return entries
+
+
+def _get_category(served_entry: AuditEntry) -> AuditCategory:
+    return "change" if served_entry.request_id else "access"

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from functools import partial
 
 from msgspec.structs import replace
 from starlette.responses import Response
@@ -265,11 +266,11 @@ async def add_member(context: Context, request: api.MemberRequest) -> None:
         raise InputError(f"replica {replica_id!r} is already a member, at another address")
     context.audit.detail = f"url={request.url} replaces={request.replaces or ''}"
     # The URL comes first, so that clients can find the new member as soon as it can lead.
-    await context.commit(commands.SetReplicaUrl(replica_id, request.url))
+    commit_url = partial(context.commit, commands.SetReplicaUrl(replica_id, request.url))
     if request.replaces:
-        await log.replace_member(request.replaces, replica_id, request.peer_address)
+        await log.replace_member(request.replaces, replica_id, request.peer_address, commit_url)
     else:
-        await log.add_member(replica_id, request.peer_address)
+        await log.add_member(replica_id, request.peer_address, commit_url)
     _log_action(context, "member added")
 
 
@@ -307,7 +308,7 @@ async def force_removal(context: Context, request: api.ForcedRemovalRequest) -> 
 
 @router.serve(api.GET_STATE, Consistency.QUORUM)
 async def get_state(context: Context) -> Response:
-    return Response(encode_backup_state(context.state), media_type=_BINARY_TYPE)
+    return Response(encode_backup_state(context.state, context.node.authority_pem), media_type=_BINARY_TYPE)
 
 
 @router.serve(api.GET_SEGMENT, Consistency.QUORUM)

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
-from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client import CONTENT_TYPE_LATEST
 from starlette.applications import Starlette
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
@@ -78,8 +78,7 @@ def create_app(node: Node) -> Starlette:
     @metrics_router.serve(api.GET_METRICS, Consistency.LOCAL, is_routine=True)
     async def get_metrics(context: Context) -> Response:
         context.select_study(DEFAULT_STUDY)
-        await metrics.update_site_conditions()
-        return Response(generate_latest(metrics.registry), media_type=CONTENT_TYPE_LATEST)
+        return Response(await metrics.render_metrics(context.list_studies()), media_type=CONTENT_TYPE_LATEST)
 
     routers = (
         site_routes.router,

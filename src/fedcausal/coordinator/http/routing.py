@@ -102,7 +102,7 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
     finally:
         if _should_audit(operation, audit, status):
             audit.identity = audit.identity or find_token_owner(node.store.state, audit.token_hash)
-            node.audit_trail.record_entry(audit.build_entry(status))
+            await node.audit_trail.persist_entry(audit.build_entry(status))
     if audit.is_forwarded:
         response.headers[IDENTITY_HEADER] = quote(audit.identity)
     if operation.endpoint.role not in (None, "site") and response.status_code != 401:

@@ -9,6 +9,7 @@ from fedcausal.api.site_messages import Offer
 from fedcausal.api.webhooks import EventName
 from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.study_names import DEFAULT_STUDY, qualify_search_id
 
 _LOW_BUDGET_SHARE = 0.8
 _SEARCH_EVENTS: dict[str, EventName] = {
@@ -33,15 +34,17 @@ _MARKUP_CHARACTER = re.compile(r"[<>&@\[\]`*:]")
 class Condition(NamedTuple):
     event: EventName
     subject: str
+    study_name: str = DEFAULT_STUDY
 
     @property
     def key(self) -> str:
-        return f"{self.event}:{self.subject}"
+        return f"{self.event}:{qualify_search_id(self.study_name, self.subject)}"
 
     @property
     def text(self) -> str:
         name = _MARKUP_CHARACTER.sub(lambda match: quote(match[0]), self.subject)
-        return "fedcausal: " + _TEXTS[self.event].format(name)
+        prefix = "fedcausal" if self.study_name == DEFAULT_STUDY else f"fedcausal, study {self.study_name}"
+        return f"{prefix}: " + _TEXTS[self.event].format(name)
 
 
 def iterate_search_conditions(state: State, stale_after: float, now: float) -> Iterator[Condition]:
@@ -50,13 +53,19 @@ def iterate_search_conditions(state: State, stale_after: float, now: float) -> I
         state.searches.items(), key=lambda item: item[1].status.finished_at or now
     ):
         if event := _SEARCH_EVENTS.get(search.status.state):
-            yield Condition(event, search_id)
+            yield Condition(event, search_id, state.study_name)
     official = next(state.iterate_official_searches(), None)
     if official and 0 < stale_after < now - (official.status.finished_at or now):
-        yield Condition("graph_stale", official.status.search_id)
+        yield Condition("graph_stale", official.status.search_id, state.study_name)
 
 
 async def list_site_conditions(store: Store) -> list[Condition]:
+    """Return those of all studies."""
+    stores = map(store.select_study, store.cluster_state.list_study_names())
+    return [condition for item in stores for condition in await _list_study_conditions(item)]
+
+
+async def _list_study_conditions(store: Store) -> list[Condition]:
     conditions, state = [], store.state
     awaited_names = {
         site.name
@@ -71,8 +80,9 @@ async def list_site_conditions(store: Store) -> list[Condition]:
                 offer, state.dictionary_digest
             )
             if name in awaited_names or not (is_approved or offer.recovery_reason):
-                conditions.append(Condition("approval_needed", name))
-            if is_budget_low(offer, site.spent_rho):
+                conditions.append(Condition("approval_needed", name, state.study_name))
+            # A site has one budget, and belongs to the default study.
+            if state.study_name == DEFAULT_STUDY and is_budget_low(offer, site.spent_rho):
                 conditions.append(Condition("budget_low", name))
     return conditions
 

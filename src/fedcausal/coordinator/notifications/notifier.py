@@ -43,7 +43,10 @@ def check_url(text: str) -> None:
 
 
 def create_notification(condition: Condition, cluster_id: str) -> Notification:
-    return Notification(secrets.token_hex(16), *condition, cluster_id, time.time(), condition.text)
+    event, subject, study_name = condition
+    return Notification(
+        secrets.token_hex(16), event, subject, cluster_id, time.time(), condition.text, study_name
+    )
 
 
 class Notifier:
@@ -59,7 +62,11 @@ class Notifier:
         site_conditions = await list_site_conditions(self._store)
         if not (webhook := self._store.state.webhook):
             return
-        search_conditions = iterate_search_conditions(self._store.state, webhook.stale_after, time.time())
+        search_conditions = (
+            condition
+            for study in self._store.state.iterate_studies()
+            for condition in iterate_search_conditions(study, webhook.stale_after, time.time())
+        )
         conditions = {condition.key: condition for condition in (*site_conditions, *search_conditions)}
         new_keys = [key for key in conditions if key not in webhook.queued_keys][:_MAX_CHANGE_COUNT]
         ended_keys = tuple(webhook.queued_keys - conditions.keys())[:_MAX_CHANGE_COUNT]

@@ -205,6 +205,8 @@ class WebhookState(msgspec.Struct):
     queued_keys: set[str]
     # Undelivered, oldest first.
     pending: list[Notification] = []
+    # Only in a backup since format 12, in place of `url`. The authority can decrypt it.
+    encrypted_url: bytes = b""
 
 
 class LastWrite(msgspec.Struct, frozen=True, array_like=True):
@@ -343,6 +345,9 @@ class State(msgspec.Struct):
 
     def list_study_names(self) -> tuple[str, ...]:
         return (self.study_name, *sorted(self.studies))
+
+    def iterate_studies(self) -> Iterator["State"]:
+        return map(self.select_study, self.list_study_names())
 
     def select_study(self, name: str) -> "State":
         """Return a view that shares its containers with this state. Only `edit_study` may change it."""

@@ -44,25 +44,29 @@ class _Manifest(msgspec.Struct):
     generation: int = 0
 
 
-def encode_backup_state(state: State) -> bytes:
-    """Encrypt the bundle key, which cannot be revoked. An earlier release restores only its own format."""
+def encode_backup_state(state: State, authority_pem: str) -> bytes:
+    """Encrypt the secrets that a restore needs. An earlier release restores only its own format."""
+    if (webhook := state.webhook) and state.format_version >= 12:
+        encrypted = encrypt_for_authority(authority_pem, webhook.url.encode())
+        state = replace(state, webhook=replace(webhook, url="", encrypted_url=encrypted))
     if (key := state.bundle_key) and state.format_version >= 5:
-        encrypted = encrypt_for_authority(key.endorsement.authority_pem, key.signing_key)
+        encrypted = encrypt_for_authority(authority_pem, key.signing_key)
         state = replace(state, bundle_key=replace(key, signing_key=b""), encrypted_signing_key=encrypted)
     # The provider has the client's secret.
     return encode_state(replace(state, sign_in_provider=None, sessions={}))
 
 
-def _decrypt_bundle_key(state: State, authority: Authority) -> None:
-    if state.bundle_key and state.encrypted_signing_key:
-        try:
+def _decrypt_secrets(state: State, authority: Authority) -> None:
+    try:
+        if state.bundle_key and state.encrypted_signing_key:
             signing_key = decrypt_as_authority(authority.key_pair, state.encrypted_signing_key)
-        except ValueError as error:
-            raise InputError(f"cannot decrypt the backup's bundle key: {error}") from error
-        state.bundle_key, state.encrypted_signing_key = (
-            replace(state.bundle_key, signing_key=signing_key),
-            b"",
-        )
+            state.bundle_key = replace(state.bundle_key, signing_key=signing_key)
+            state.encrypted_signing_key = b""
+        if (webhook := state.webhook) and webhook.encrypted_url:
+            webhook.url = decrypt_as_authority(authority.key_pair, webhook.encrypted_url).decode()
+            webhook.encrypted_url = b""
+    except ValueError as error:
+        raise InputError(f"cannot decrypt the backup's bundle key or webhook URL: {error}") from error
 
 
 def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
@@ -106,7 +110,7 @@ def restore_backup(
     if manifest.cluster_id != authority.cluster_id:
         raise InputError(f"the backup is of cluster {manifest.cluster_id}, not {authority.cluster_id}")
     state = decode_state(manifest.state)
-    _decrypt_bundle_key(state, authority)
+    _decrypt_secrets(state, authority)
     urls = {*state.replica_urls.values(), *recorded_urls, *(item.url for item in replicas)}
     _check_cluster_is_stopped(authority, urls)
     now, token = time.time(), create_token()

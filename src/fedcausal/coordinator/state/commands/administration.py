@@ -7,6 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedcausal.coordinator.state.commands.base import Command
+from fedcausal.coordinator.state.commands.webhooks import collect_ended_search_keys
 from fedcausal.coordinator.state.official_settings import adopt_format_1_settings
 from fedcausal.coordinator.state.records import Identity, State
 from fedcausal.coordinator.state.site_records import SiteState
@@ -189,6 +190,9 @@ class UpgradeFormat(Command, frozen=True):
                 if entry.schedule.settings.site_timeout == _FORMAT_8_SITE_TIMEOUT:
                     settings = replace(entry.schedule.settings, site_timeout=UNSET)
                     entry.schedule = replace(entry.schedule, settings=settings)
+        if state.format_version < 12 <= self.format_version and state.webhook:
+            # Earlier releases notified only of the default study. The others' past searches are no news.
+            state.webhook.queued_keys |= collect_ended_search_keys(map(state.select_study, state.studies))
         state.format_version = self.format_version
 
 

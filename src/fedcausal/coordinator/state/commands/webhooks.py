@@ -1,10 +1,12 @@
 """The webhook and its queue of notifications."""
 
+from collections.abc import Iterable
 from typing import ClassVar
 
 from fedcausal.api.webhooks import Notification
 from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State, WebhookState
+from fedcausal.protocol.study_names import qualify_search_id
 
 # While the receiver is down, older notifications than these are dropped.
 MAX_PENDING_COUNT = 1000
@@ -20,8 +22,8 @@ class SetWebhook(Command, frozen=True):
     needs_upgrade: ClassVar[bool] = True
 
     def apply(self, state: State) -> None:
-        ended = (search.status for search in state.searches.values() if not search.is_active)
-        webhook = state.webhook or WebhookState("", 0.0, {f"search_{s.state}:{s.search_id}" for s in ended})
+        studies = state.iterate_studies() if state.format_version >= 12 else [state]
+        webhook = state.webhook or WebhookState("", 0.0, collect_ended_search_keys(studies))
         webhook.url, webhook.stale_after = self.url, self.stale_after
         _append_notification(webhook, self.confirmation)
         state.webhook = webhook
@@ -58,6 +60,15 @@ class AcknowledgeNotification(Command, frozen=True):
     def apply(self, state: State) -> None:
         if webhook := state.webhook:
             webhook.pending = [item for item in webhook.pending if item.id != self.notification_id]
+
+
+def collect_ended_search_keys(studies: Iterable[State]) -> set[str]:
+    return {
+        f"search_{search.status.state}:{qualify_search_id(study.study_name, search_id)}"
+        for study in studies
+        for search_id, search in study.searches.items()
+        if not search.is_active
+    }
 
 
 def _append_notification(webhook: WebhookState, notification: Notification) -> None:
