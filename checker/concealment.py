@@ -26,15 +26,19 @@ def is_concealed_test(test: Json, complete: Json, may_conceal: PairPredicate) ->
     return test == complete | {"summary": expected, "record": ""} and _is_covered(key, may_conceal)
 
 
-def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) -> bool:
+def is_concealed_graph(
+    graph: Json, complete: Json, may_conceal: PairPredicate, must_conceal: PairPredicate
+) -> bool:
+    """The predicates differ for a site whose offer overlaps the read, which may be confirmed already."""
+
     def are_equivalent(actual: object, expected: object) -> bool:
         if actual == expected:
             return True
         if isinstance(actual, list) and isinstance(expected, list):
             return len(actual) == len(expected) and all(map(are_equivalent, actual, expected))
-        # A site whose offer overlaps the read may be confirmed already, so its pairs need no concealment.
         return isinstance(expected, dict) and any(
-            actual == _conceal_finding(expected, may_conceal, is_pair_held) for is_pair_held in (True, False)
+            actual == _conceal_finding(expected, may_conceal, is_held)
+            for is_held in (may_conceal, must_conceal)
         )
 
     # These notes compare the sites' values.
@@ -47,17 +51,19 @@ def is_concealed_graph(graph: Json, complete: Json, may_conceal: PairPredicate) 
     )
 
 
-def _conceal_finding(finding: Json, may_conceal: PairPredicate, is_pair_held: bool) -> Json:
+def round_bound(separation: Json) -> float:
+    return min(item for item in _BOUNDS if item >= separation.get("effect_upper", 0))
+
+
+def _conceal_finding(finding: Json, may_conceal: PairPredicate, is_held: PairPredicate) -> Json:
     if "source" not in finding:
         concealed = {name: value for name, value in finding.items() if name != "site_specific"}
-        if is_pair_held and may_conceal(finding["x"], finding["y"]):
+        if is_held(finding["x"], finding["y"]):
             return concealed | {"effect_upper": 1.0}
-        return finding | {
-            "effect_upper": min(item for item in _BOUNDS if item >= finding.get("effect_upper", 0))
-        }
+        return finding | {"effect_upper": round_bound(finding)}
     if (test := finding.get("weakest_test")) and _is_covered(test["key"], may_conceal):
         finding = finding | {"weakest_test": _conceal_summary(test)}
-    is_concealed = is_pair_held and may_conceal(finding["source"], finding["target"])
+    is_concealed = is_held(finding["source"], finding["target"])
     if is_concealed and finding.get("status_reason", "").startswith("the sites disagree"):
         finding = finding | {"status_reason": "the tests show neither a dependence nor its absence"}
     return _conceal_flags(finding) if is_concealed else finding

@@ -157,9 +157,16 @@ class Observations:
         last_graphs = {published["search_id"]: published["graph"] for published in by_currency}
         for index, (exchange, requested_id, published) in enumerate(reads):
             complete = last_graphs[published["search_id"]]
-            may_conceal = self._create_concealment_predicate(exchange, complete["roster_version"])
-            may_conceal = (lambda x, y: True) if published["possibly_not_latest"] else may_conceal
-            if may_conceal and is_concealed_graph(published["graph"], complete, may_conceal):
+            may_conceal, must_conceal = (
+                self._create_concealment_predicate(exchange, complete["roster_version"], is_certain)
+                for is_certain in (False, True)
+            )
+            if published["possibly_not_latest"]:
+                must_conceal = _create_holder_predicate(self._list_sites(complete["roster_version"]))
+                may_conceal = must_conceal or (lambda x, y: True)
+            if may_conceal and is_concealed_graph(
+                published["graph"], complete, may_conceal, must_conceal or (lambda x, y: False)
+            ):
                 reads[index] = exchange, requested_id, published | {"graph": complete}
         return reads
 
@@ -190,21 +197,29 @@ class Observations:
                     reads[index] = exchange, key, complete_tests[key]
         return reads
 
-    def _create_concealment_predicate(self, read: Exchange, roster_version: str) -> PairPredicate | None:
-        """Return None unless `read` follows a restore, and a site of the roster may still be unconfirmed."""
+    def _create_concealment_predicate(
+        self, read: Exchange, roster_version: str, is_certain: bool = False
+    ) -> PairPredicate | None:
+        """Return None unless `read` follows a restore, and a site of the roster may still be unconfirmed.
+
+        With `is_certain`, only the sites count that have sent no offer before the read's end.
+        """
         if (rollback := self.rollback) is None or read.start < rollback.end:
             return None
         confirmed_sites = {
-            exchange.actor
-            for exchange, _ in self.offers
-            if exchange.is_success and rollback.end < exchange.start and exchange.end < read.start
+            offer.actor
+            for offer, _ in self.offers
+            if (
+                rollback.end < offer.end and offer.start < read.end
+                if is_certain
+                else offer.is_success and rollback.end < offer.start and offer.end < read.start
+            )
         }
-        variable_sets = [
-            {name for cohort in site["cohorts"] for name in cohort["variable_names"]}
-            for site in self.rosters.get(roster_version, {}).get("sites", ())
-            if site["name"] not in confirmed_sites
-        ]
-        return (lambda x, y: any({x, y} <= names for names in variable_sets)) if variable_sets else None
+        sites = self._list_sites(roster_version)
+        return _create_holder_predicate([site for site in sites if site["name"] not in confirmed_sites])
+
+    def _list_sites(self, roster_version: str) -> list[Json]:
+        return list(self.rosters.get(roster_version, {}).get("sites", ()))
 
     @cached_property
     def rosters(self) -> dict[str, Json]:
@@ -311,3 +326,10 @@ def _get_last_effect_time(exchange: Exchange) -> float:
     """A request without a response may wait in a paused replica's socket, or behind a partition."""
     is_settled = exchange.status or exchange.response.startswith(b"Connect")
     return exchange.end if is_settled else exchange.start + _MAX_REQUEST_DELAY
+
+
+def _create_holder_predicate(sites: list[Json]) -> PairPredicate | None:
+    variable_sets = [
+        {name for cohort in site["cohorts"] for name in cohort["variable_names"]} for site in sites
+    ]
+    return (lambda x, y: any({x, y} <= names for names in variable_sets)) if sites else None

@@ -12,8 +12,6 @@ from collections.abc import Iterator
 from checker.serving.record import GUEST, OUTSIDER, POPULATIONS, USERS, WITHHOLDING_SITE, Read, ServingRecord
 from checker.wire import Json
 
-# A read's entry is on the replica's disk after 0.5 s. The rest allows for a busy disk.
-_AUDIT_WINDOW = 1.0
 _RHO_TOLERANCE = 1e-6
 _GZIP_PATTERN = re.compile(rb"H4sI[A-Za-z0-9+/]+=*")
 # With this many digits, a number identifies one statistic.
@@ -84,7 +82,7 @@ def check_responses(record: ServingRecord) -> Iterator[str]:
 
 
 def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
-    """Each served read has one entry, unless its replica crashed just after it."""
+    """Each served read has one entry, also if its replica crashed just after it."""
     yield from trail["problems"]
     entries = Counter[tuple[str, ...]](
         (item["identity"], item["replica_id"], item["method"], item["path"])
@@ -96,11 +94,7 @@ def check_audit_trail(record: ServingRecord, trail: Json) -> Iterator[str]:
         path = read.resource[1].partition("?")[0] + f" (study {read.study})" * (read.study != "default")
         key: tuple[str, ...] = read.user, read.replica_id, read.resource[0], path
         permitted[key] += read.status in (0, 200)
-        required[key] += read.status == 200 and not any(
-            (item.kind, item.subject) == ("crash", read.replica_id)
-            and item.start - _AUDIT_WINDOW < read.end < item.end + _AUDIT_WINDOW
-            for item in record.intervals
-        )
+        required[key] += read.status == 200
     for key in sorted(entries.keys() | required.keys()):
         if not required[key] <= entries[key] <= permitted[key]:
             yield f"{key} has {entries[key]} audit entries, expected {required[key]} to {permitted[key]}"

@@ -1,4 +1,4 @@
-# Open: an export is refused if two study names have the same CRC-32
+# An export was refused if two study names had the same CRC-32
 
 **Found by** a review of the documents and the journal, by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The CRC-32 of a study's name selects its range of snapshot indices, so both exports reserve the same index.
 
-**Fix.** None yet.
+**Fix.** `study create` refuses the second name. A longer hash would not fit the ledger's indices beside 20 bits for the snapshots, and would move the ranges of existing studies. Two such studies of an earlier release keep the fault.
 
-**Test.** `test_studies_whose_names_have_equal_checksums_both_release_their_exports` in `tests/site/lifecycle/test_study_name_collision.py` is an expected failure.
+**Test.** `test_study_name_with_the_checksum_of_another_is_refused` replaces the site's expected failure, whose input no cluster can have any more.

@@ -10,15 +10,15 @@ from tests.accuracy.test_known_instability import get_claims
 
 
 def test_share_of_true_edges_is_near_their_support_if_that_is_low():
-    supports, true_count = [], 0
+    claims = []
     for network_seed in range(30004, 30016):
         case = create_random_network("linear", 15, network_seed)
         true_pairs = set(map(frozenset, case.list_edges()))
         for edge in search_case(case, (30_000, 20_000, 25_000)).graph.edges:
-            if edge.support < 0.6:
-                supports.append(edge.support)
-                true_count += frozenset((edge.source, edge.target)) in true_pairs
-    assert true_count <= sum(supports) + 3 * np.sqrt(sum(supports))
+            claims.append((edge.support, frozenset((edge.source, edge.target)) in true_pairs))
+    for limit in (0.3, 0.6):
+        support_sum, true_count = np.sum([(0, 0), *(item for item in claims if item[0] < limit)], axis=0)
+        assert true_count <= support_sum + 3 * np.sqrt(support_sum), limit
 
 
 @pytest.mark.parametrize("cause_count", [1, 9])

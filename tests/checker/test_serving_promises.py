@@ -48,8 +48,8 @@ def test_planted_read_is_reported(read, expected):
     assert expected in " ".join(list_violations(build_record(read)))
 
 
-@pytest.mark.parametrize(("entry_count", "is_reported"), [(0, True), (1, False), (2, False), (3, True)])
-def test_only_a_read_just_before_a_crash_may_lack_its_audit_entry(entry_count, is_reported):
+@pytest.mark.parametrize(("entry_count", "is_reported"), [(0, True), (1, True), (2, False), (3, True)])
+def test_a_read_just_before_a_crash_needs_its_audit_entry_too(entry_count, is_reported):
     entry = {"identity": MEMBER, "replica_id": "replica-1", "method": "GET", "path": GRAPH[1], "status": 200}
     trail = {
         "problems": [],

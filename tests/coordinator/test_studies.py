@@ -209,3 +209,10 @@ def test_first_site_that_is_added_again_is_not_the_baseline_of_a_waiting_search(
     assert search.baseline == {"north": None}
     apply_commands(machine, "default", SetMembership("renal", "north", False))
     assert search.baseline == {}
+
+
+def test_study_name_with_the_checksum_of_another_is_refused(machine):
+    apply_commands(machine, "default", CreateStudy("plumless", "dictionary"))
+    with pytest.raises(InputError, match="same checksum as 'plumless'"):
+        apply_commands(machine, "default", CreateStudy("buckeroo", "dictionary"))
+    assert "buckeroo" not in machine.state.studies

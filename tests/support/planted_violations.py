@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
+from checker.concealment import round_bound
 from checker.exports import Exports
 from checker.history import Condition, Exchange, Fault, Heartbeat, Report
 from checker.observations import Observations
@@ -623,6 +624,14 @@ def change_concealed_test(editor):
 def change_concealed_graph(editor):
     editor.append_restore()
     editor.append_concealed_reads(graph_changes={"edges": editor.graph["edges"][::-1]})
+
+
+@register_violation("P2", "returned another graph")
+def reveal_bounds_of_unconfirmed_sites(editor):
+    """The bounds are rounded, as if the sites lacked these pairs."""
+    editor.append_restore()
+    separated = [item | {"effect_upper": round_bound(item)} for item in editor.graph["separated"]]
+    editor.append_concealed_reads(graph_changes={"separated": separated})
 
 
 @register_violation("P2", "has another graph than before the restore")

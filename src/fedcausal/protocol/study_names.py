@@ -2,6 +2,7 @@
 
 import os
 import re
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -30,6 +31,11 @@ def check_study_name(name: str) -> str:
             "with a letter or digit"
         )
     return name
+
+
+def compute_study_number(name: str) -> int:
+    """It selects the study's range of snapshot indices in each site's ledger."""
+    return 0 if name == DEFAULT_STUDY else 1 + zlib.crc32(name.encode())
 
 
 @contextmanager

@@ -1,6 +1,5 @@
 """What the steward has decided, and the manifest of the exports and cohorts that follow from it."""
 
-import zlib
 from collections.abc import Iterable
 from datetime import date
 from typing import Annotated, Literal
@@ -18,7 +17,7 @@ from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.population import MAX_APPROVED_POPULATION_COUNT, Population
-from fedcausal.protocol.study_names import DEFAULT_STUDY
+from fedcausal.protocol.study_names import DEFAULT_STUDY, compute_study_number
 
 
 class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -295,7 +294,7 @@ class SiteConfig(_Record, frozen=True):
             if (item.reservation.study if item.reservation else DEFAULT_STUDY) == self.study_name
         )
         holders = (*own_charges, self.size_charge, self.export and self.export.reservation)
-        range_number = 0 if self.study_name == DEFAULT_STUDY else 1 + zlib.crc32(self.study_name.encode())
+        range_number = compute_study_number(self.study_name)
         return max((item.snapshot_index + 1 for item in holders if item), default=range_number << 20)
 
     def limit_to_site(self, site_config: "SiteConfig") -> "SiteConfig":

@@ -6,7 +6,12 @@ from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State, StudyState
 from fedcausal.coordinator.state.site_records import SiteState
 from fedcausal.protocol.errors import InputError, NotFoundError
-from fedcausal.protocol.study_names import DEFAULT_STUDY, MAX_FURTHER_STUDY_COUNT, split_search_id
+from fedcausal.protocol.study_names import (
+    DEFAULT_STUDY,
+    MAX_FURTHER_STUDY_COUNT,
+    compute_study_number,
+    split_search_id,
+)
 
 
 class CreateStudy(Command, frozen=True):
@@ -25,6 +30,12 @@ class CreateStudy(Command, frozen=True):
             )
         if len(state.studies) >= MAX_FURTHER_STUDY_COUNT:
             raise InputError(f"the cluster already has {MAX_FURTHER_STUDY_COUNT} further studies")
+        for other in state.studies if state.format_version >= 12 else ():
+            if compute_study_number(other) == compute_study_number(self.name):
+                raise InputError(
+                    f"study name {self.name!r} has the same checksum as {other!r}, so the sites' ledgers "
+                    "could not hold both; choose another name"
+                )
         lost_ids = [key for name, key in map(split_search_id, state.retired_search_ids) if name == self.name]
         state.studies[self.name] = StudyState(self.dictionary_digest, retired_search_ids=lost_ids)
 
