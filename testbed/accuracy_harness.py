@@ -97,10 +97,21 @@ def is_separable(edges, x, y, observed):
     return y not in reached
 
 
+def list_held_pairs(case, site_names):
+    """Return the sorted pairs of which one of `site_names`, from `build_study`, has values."""
+    pairs = set()
+    for site_index in (int(name.removeprefix("site")) for name in site_names):
+        columns = case.generate(np.random.default_rng(site_index), 10_000, site_index)
+        names = sorted(name for name, values in columns.items() if not np.isnan(values).all())
+        pairs.update(combinations(names, 2))
+    return pairs
+
+
 def find_errors(case, graph):
     """Return the graph's disagreements with the DAG, as lists of text by kind.
 
     An `unresolved` pair makes no claim on adjacency, so it is listed apart and is never a false edge.
+    A true edge that is `never_observed` is missed, unless no site has values of both of its variables.
     """
     dag = case.list_edges()
     latent_names = set(graph.latent_variables) & set(case.unreleased_variables)
@@ -120,4 +131,7 @@ def find_errors(case, graph):
             if mark != "circle" and (mark == "tail") != (end in find_ancestors(dag, [other])):
                 errors["wrong_marks"].append(f"{mark} at {end} on {end}-{other}")
     errors["missed"] = [f"{test.x}-{test.y}" for test in graph.separated if (test.x, test.y) in true_pairs]
+    if unobserved_pairs := true_pairs.intersection(graph.never_observed):
+        held_pairs = unobserved_pairs & list_held_pairs(case, graph.sites)
+        errors["missed"] += [f"{x}-{y} (never_observed)" for x, y in sorted(held_pairs)]
     return {kind: entries for kind, entries in errors.items() if entries}

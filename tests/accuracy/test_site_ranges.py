@@ -135,11 +135,10 @@ def test_temporary_offset_at_three_sites_gives_no_edge():
     check_promise(not any("false" in item for item in errors), str(errors))
 
 
-@mark_open_bug("the sentence on absent sites blames too few records")
 def test_explanation_allows_that_omitted_sites_lack_a_level():
     case = create_level_case("ordinal", 3, range(4), range(8))
     [edge] = search_case(case, (30_000,) * 8).graph.edges
 
     sentence = describe_absent_sites(edge.weakest_test, 8, [])
 
-    check_promise("lack a level" in sentence, sentence)
+    assert "lack a level" in sentence

@@ -37,6 +37,16 @@ def test_each_kind_of_change():
     assert (diff.unchanged_edge_count, diff.uncompared_edge_count, diff.input_changes) == (1, 1, ())
 
 
+def test_moves_between_separated_and_never_observed_are_listed_apart():
+    old = parse_document("a --> b", "c --> d", never_observed=["ac"])
+    new = parse_document("a --> b", never_observed=["ad", "cd"])
+
+    diff = compare_graphs(old, new)
+
+    assert [c.x + c.y for c in diff.changes] == ["cd"]
+    assert [(c.x + c.y, c.after) for c in diff.power_changes] == [("ac", "separated"), ("ad", "never_observed")]
+
+
 def test_pairs_outside_a_subset_are_not_changes():
     whole = parse_document("a --> b", "b --> c", never_observed=["ad"])
     for graphs in permutations([whole, parse_document("a --> b")]):

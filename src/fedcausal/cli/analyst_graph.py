@@ -176,9 +176,12 @@ def show_diff(
         if diff.uncompared_edge_count:
             count = format_count(diff.uncompared_edge_count, "edge")
             print_line(f"Not compared: {count} with a variable that only one of the graphs searched.")
+        if diff.power_changes:
+            count = format_count(len(diff.power_changes), "pair")
+            print_line(f"Not listed: {count} that moved between separated and never observed. See --json.")
         if diff.changes:
             print_table(("Change", "X", "Y", "Before", "After"), map(_format_change_row, diff.changes))
-    if exit_code and diff.changes:
+    if exit_code and (diff.changes or diff.power_changes):
         raise typer.Exit(1)
 
 

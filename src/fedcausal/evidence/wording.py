@@ -165,10 +165,10 @@ def describe_absent_sites(test: TestSummary, holder_count: int, absent_sites: Se
     if test.site_count >= holder_count:
         return ""
     subject = join_some_names(absent_sites) if absent_sites else "the others"
-    cause = "a conditioning variable is absent or " if test.key.given or test.key.restriction else ""
+    cause = "a conditioning variable is absent, or " if test.key.given or test.key.restriction else ""
     return (
         f"The test uses {test.site_count} of the {format_count(holder_count, 'site')} with both variables. "
-        f"At {subject}, {cause}the records are too few."
+        f"At {subject}, {cause}the records are too few, or they lack a level that the test compares."
     )
 
 

@@ -52,6 +52,9 @@ class GraphDiff(msgspec.Struct, frozen=True):
     unchanged_edge_count: int
     # Edges of one graph with a variable that the other did not search. They are not changes.
     uncompared_edge_count: int = 0
+    # Pairs that are separated in one graph and never observed in the other. Neither graph has their edge, and
+    # another draw of the noise moves many of them, so they are not among `changes`.
+    power_changes: tuple[PairChange, ...] = ()
 
 
 class _State(NamedTuple):
@@ -67,7 +70,7 @@ def compare_graphs(
     """Without the rosters, a change of data is inferred from the roster versions."""
     old_states, new_states = _list_states(old), _list_states(new)
     common_variables = set(old.variables) & set(new.variables)
-    changes, unchanged_count, uncompared_count = [], 0, 0
+    changes, power_changes, unchanged_count, uncompared_count = list[PairChange](), list[PairChange](), 0, 0
     for x, y in sorted(old_states.keys() | new_states.keys()):
         before, after = (states.get((x, y), _State("separated")) for states in (old_states, new_states))
         has_edge = "never_observed" not in (before.description, after.description)
@@ -77,7 +80,8 @@ def compare_graphs(
             unchanged_count += has_edge
         else:
             kind = _classify_change(before.description, after.description)
-            changes.append(
+            is_power_change = {before.description, after.description} == {"separated", "never_observed"}
+            (power_changes if is_power_change else changes).append(
                 PairChange(
                     x,
                     y,
@@ -105,7 +109,9 @@ def compare_graphs(
         )
         input_changes.append(InputChange("data", description))
     input_changes += _compare_availability(old, new) + _compare_settings(old, new)
-    return GraphDiff(tuple(changes), tuple(input_changes), unchanged_count, uncompared_count)
+    return GraphDiff(
+        tuple(changes), tuple(input_changes), unchanged_count, uncompared_count, tuple(power_changes)
+    )
 
 
 def _list_states(graph: GraphDocument) -> dict[tuple[str, str], _State]:

@@ -396,10 +396,11 @@ class _Verifier:
 
 
 def _describe_graph_differences(published: GraphDocument, replayed: GraphDocument) -> list[str]:
+    diff = compare_graphs(published, replayed)
     problems = [
         f"{change.x} and {change.y} are {change.before} in {layout.GRAPH_NAME}, "
         f"but {change.after} in the replay"
-        for change in compare_graphs(published, replayed).changes
+        for change in (*diff.changes, *diff.power_changes)
     ]
     if problems:
         return problems

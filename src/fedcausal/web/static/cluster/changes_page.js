@@ -43,6 +43,11 @@ function createDiff(diff, select) {
         `Not compared: ${formatQuantity(diff.uncompared_edge_count, "edge")} between variables that only one ` +
           "of the graphs searched.",
       ),
+    diff.power_changes?.length > 0 &&
+      createParagraph(
+        `Not listed: ${formatQuantity(diff.power_changes.length, "pair")} that moved between separated and ` +
+          "never observed.",
+      ),
     rows.length > 0 && createTable(["Change", "Pair", "Before", "After"], rows),
   ];
 }
