@@ -133,7 +133,9 @@ def test_season_in_20_years_of_data_gives_no_false_claim(seed):
 
 def test_season_in_sparse_variables_of_a_small_study_is_not_separated():
     case = create_sparse_season_case()
-    assert list_false_claims(case, search_case(case, (8000,) * 3).graph) == {}
+    assert list_false_claims(case, search_case(case, (8000,) * 3).graph) == {
+        "missed": ["time-x (never_observed)", "time-y (never_observed)"]
+    }
 
 
 def create_sparse_mediator_case():

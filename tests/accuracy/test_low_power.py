@@ -13,6 +13,7 @@ from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.tester import Verdict
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
+from testbed.graph_documents import build_document
 from tests.accuracy.test_clinical_shapes import create_sparse_season_case, draw_binary
 from tests.support.open_bugs import check_promise, mark_open_bug
 
@@ -34,8 +35,31 @@ RARE_PAIRS = Case(generate_rare_pairs, " ".join(f"cause{i:02}>effect{i:02}" for 
 def test_rare_conditions_at_small_sites_are_neither_separated_nor_listed_as_edges():
     graph = search_case(RARE_PAIRS, (30_000,) * 3).graph
 
-    assert find_errors(RARE_PAIRS, graph).keys() <= {"unresolved"}
+    errors = find_errors(RARE_PAIRS, graph)
+    # The odds ratios up to 2.25 are within three standard errors.
+    assert set(errors.pop("missed")) <= {f"cause{i:02}-effect{i:02} (never_observed)" for i in range(4)}
+    assert errors.keys() <= {"unresolved"}
     assert len(graph.edges) < 2 * PAIR_COUNT < len(graph.never_observed)
+
+
+def test_true_edge_that_sites_hold_is_missed_if_it_is_never_observed():
+    def generate_columns(rng, row_count, site_index):
+        cause = rng.normal(size=row_count)
+        return {"a": cause, "b": add_noise(rng, cause)} if site_index else {"c": cause}
+
+    case = Case(generate_columns, "a>b a>c")
+    graph = build_document([], [("a", "b"), ("a", "c")], sites=("site00", "site01"), latent_variables=())
+
+    assert find_errors(case, graph) == {"missed": ["a-b (never_observed)"]}
+
+
+def test_only_the_pairs_with_a_narrow_interval_are_bounded():
+    graph = search_case(RARE_PAIRS, (80_000,) * 3).graph
+    season_graph = search_case(create_sparse_season_case(), (8000,) * 3).graph
+
+    assert len(graph.bounded_pairs) > 0.9 * len(graph.never_observed) > PAIR_COUNT
+    assert set(graph.bounded_pairs) <= set(graph.never_observed)
+    assert not any("time" in pair for pair in season_graph.bounded_pairs or ())
 
 
 def test_rare_conditions_with_enough_records_are_all_decided():

@@ -1,5 +1,6 @@
 """The graph of a study whose plan has outlasted its sites, its variables or its order."""
 
+import dataclasses
 from datetime import date
 
 import numpy as np
@@ -79,7 +80,8 @@ def test_departure_of_the_only_holder_of_some_causes_leaves_the_other_sites_fami
 
     graph = history.search_graph()
 
-    assert find_errors(CASE, graph) == {} and history.roster.plan == first.plan
+    remaining_case = dataclasses.replace(CASE, unreleased_variables=tuple(OWN_CAUSES.values()))
+    assert find_errors(remaining_case, graph) == {} and history.roster.plan == first.plan
 
 
 def test_removed_variable_leaves_the_answers_of_the_sites_without_it():

@@ -261,3 +261,47 @@ def test_assumed_set_needs_selectors_that_the_exposure_cannot_affect(edges, name
     tiers = [Tier(item, ranks[item]) for item in document.variables]
     dictionary = build_dictionary(variables, subgroups=[Subgroup(name, "s", ("1",))], tiers=tiers)
     assert AdjustmentFinder(document, Roster(dictionary, ())).assume_adjustment("x", "y").status == status
+
+
+def assume_adjustment(edges, tier_names, **fields):
+    """`tier_names` has the variables in the order of their tiers."""
+    document = build_document([build_edge(*edge.split()) for edge in edges], **fields)
+    variables = [Variable(name, "continuous") for name in document.variables]
+    tiers = sorted((Tier(name, index) for index, name in enumerate(tier_names)), key=lambda item: item.name)
+    roster = Roster(build_dictionary(variables, tiers=tiers), ())
+    return AdjustmentFinder(document, roster).assume_adjustment("x", "y")
+
+
+def test_assumed_set_has_a_tested_variable_whose_pairs_all_lack_power():
+    pairs = [("c", "x"), ("c", "y")]
+
+    assert assume_adjustment(["x o-> y"], "cxy", never_observed=pairs, latent_variables=()).given == ("c",)
+
+
+@pytest.mark.parametrize("fields", [{"latent_variables": ("c",)}, {}])
+def test_assumption_names_a_preceding_variable_without_any_test(fields):
+    adjustment = assume_adjustment(["x o-> y"], "cxy", never_observed=[("c", "x"), ("c", "y")], **fields)
+
+    assert adjustment.given == ()
+    assert "It also assumes that no common cause is among c, which no test has." in adjustment.sentences
+
+
+@pytest.mark.parametrize(
+    ("edges", "never_observed", "bounded_pairs", "expected"),
+    [
+        ([], ["cx", "cy"], ["cx", "cy"], ()),
+        ([], ["cx", "cy"], ["cx"], ("c",)),
+        ([], ["cx", "cy"], ["cy"], ("c",)),
+        (["c o-> y"], ["cx"], ["cx"], ("c",)),
+        (["c o-> m", "m o-> y"], ["cx"], ["cx"], ("c",)),
+        (["c o-> m"], ["cx", "my"], ["cx", "my"], ()),
+    ],
+)
+def test_assumed_set_leaves_open_only_paths_with_two_bounded_pairs(
+    edges, never_observed, bounded_pairs, expected
+):
+    fields = {"never_observed": never_observed, "bounded_pairs": tuple(map(tuple, bounded_pairs))}
+
+    adjustment = assume_adjustment(["x o-> y", *edges], "cxmy", extra_variables="m", latent_variables=(), **fields)
+
+    assert adjustment.given == expected

@@ -93,6 +93,7 @@ def build_graph(
         site_records=site_records,
         outside_contributors=tuple(roster.list_outside_contributors()),
         population=roster.dictionary.population or msgspec.UNSET,
+        bounded_pairs=result.bounded_pairs or msgspec.UNSET,
     )
 
 

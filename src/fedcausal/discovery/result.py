@@ -35,6 +35,7 @@ class SearchResult:
     weakest_tests: tuple[TestKey | None, ...]
     separated: tuple[Separation, ...]
     never_observed: tuple[tuple[str, str], ...]
+    bounded_pairs: tuple[tuple[str, str], ...]
     conflicts: tuple[Conflict, ...]
     notes: tuple[str, ...]
     test_count: int

@@ -160,7 +160,7 @@ class AdjustmentFinder:
         if preceding >> y & 1:
             return self.find_adjustment(exposure, outcome)
         problem = AdjustmentProblem(graph, x, y, self._find_selectors(pair))
-        given = self._list_usable_sets(preceding & (graph.neighbors[x] | graph.neighbors[y]), exposure)[0]
+        given = self._list_usable_sets(graph.find_possible_confounders(x, y, preceding), exposure)[0]
         # An estimate conditions on the selectors of all of its variables.
         unaffected = ~graph.find_possible_descendants(1 << x, ~preceding)
         reasons = (
@@ -177,6 +177,9 @@ class AdjustmentFinder:
             else f"{subject} without adjustment.",
             _TIER_ASSUMPTION.format(cause=cause, result=result),
         ]
+        if untested := sorted(graph.untested_names.intersection(self._list_names(preceding))):
+            listed = join_some_names(untested)
+            sentences.append(f"It also assumes that no common cause is among {listed}, which no test has.")
         open_causes = graph.neighbors[x] & graph.find_possible_ancestors(1 << y) & ~preceding & ~pair
         if unordered := [node for node in iterate_members(open_causes) if not graph.arrows[node] >> x & 1]:
             listed = join_some_names([graph.names[node] for node in unordered])

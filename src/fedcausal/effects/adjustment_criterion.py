@@ -12,6 +12,7 @@ from functools import cache, reduce
 from operator import or_
 
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
 from fedcausal.graph.pairs import list_pairs
@@ -67,10 +68,20 @@ class PossibleGraph:
         for rows, columns in ((firsts, seconds), (seconds, firsts)):
             self._separation_positions[rows, columns] = np.arange(len(rows))
         self._bounds = np.array([*(s.effect_upper for s in graph.separated), -1])[self._separation_positions]
+        # Graphs before test code version 9 do not tell these from the variables whose tests all lack power.
+        self.untested_names = self.hidden_names if graph.latent_variables is UNSET else {*graph.latent_variables}
+        # For each variable: the others whose possible edge is among `bounded_pairs`, and is not among them.
+        # Both also cover a hidden variable that has tests.
+        self._bounded_neighbors, self._unbounded_neighbors = [0] * len(indices), [0] * len(indices)
+        bounded_pairs = set(graph.bounded_pairs or ())
         for pair in list_pairs(graph):
+            source, target = indices[pair.source], indices[pair.target]
+            if pair.source not in self.untested_names and pair.target not in self.untested_names:
+                neighbors = self._bounded_neighbors if pair[:2] in bounded_pairs else self._unbounded_neighbors
+                neighbors[source] |= 1 << target
+                neighbors[target] |= 1 << source
             if pair.source in self.hidden_names or pair.target in self.hidden_names:
                 continue
-            source, target = indices[pair.source], indices[pair.target]
             for node, other, mark in ((source, target, pair.source_mark), (target, source, pair.target_mark)):
                 self.neighbors[node] |= 1 << other
                 self.certain_neighbors[node] |= (pair.status == "adjacent") << other
@@ -151,6 +162,21 @@ class PossibleGraph:
         """Return the variables that the tiers or an arrowhead at `node` rule out, and their ancestors."""
         excluded = self.arrows[node] & self.certain_neighbors[node] | self._earlier[node]
         return self._find_ancestors(excluded) & ~(1 << node)
+
+    def find_possible_confounders(self, x: int, y: int, preceding: int) -> int:
+        """Return the members of `preceding` that may be adjacent to x or to y.
+
+        One that has only bounded pairs with them is left out, unless unbounded pairs lead from it to y around
+        `preceding`. So a back-door path that stays open has two bounded pairs, and their product is negligible.
+        """
+        causes = _find_reachable(
+            1 << y,
+            lambda node: self._unbounded_neighbors[node] & self._possible_parents[node],
+            ~preceding & ~(1 << x),
+        )
+        linked = reduce(or_, (self._unbounded_neighbors[node] for node in iterate_members(causes)))
+        adjacent = self._unbounded_neighbors[x] | self._unbounded_neighbors[y]
+        return preceding & (adjacent | self._bounded_neighbors[x] & linked)
 
     def has_tier(self, node: int) -> bool:
         return bool(self._tiered >> node & 1)

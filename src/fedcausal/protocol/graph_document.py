@@ -150,6 +150,9 @@ class GraphDocument(msgspec.Struct, frozen=True, kw_only=True):
     latent_variables: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     # That of the roster's dictionary. Unset if the graph covers all records.
     population: Population | msgspec.UnsetType = msgspec.UNSET
+    # From test code version 12, unless it is empty: the members of `never_observed` whose test has too little
+    # power for a notable odds ratio, but excludes a partial correlation of 0.05.
+    bounded_pairs: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET
 
     def format_title(self, subject: str) -> str:
         return f"{subject} in population {self.population.format_title()}" if self.population else subject

@@ -53,6 +53,7 @@ def report_graph(
         weakest_tests=tuple(weakest_tests),
         separated=separations,
         never_observed=tuple((names[x], names[y]) for x, y in absent_pairs.tolist()),
+        bounded_pairs=pairs.list_bounded_pairs() if pairs else (),
         test_count=counter.test_count,
         conflicts=(*(pairs.list_overruled_tests() if pairs else ()), *conflicts),
         notes=tuple(

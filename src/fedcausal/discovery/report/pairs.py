@@ -14,6 +14,7 @@ from fedcausal.discovery.support import Support, calibrate_support, is_biased, m
 from fedcausal.independence.family import verdicts
 from fedcausal.independence.family.columns import NO_REGRESSION
 from fedcausal.independence.family.verdicts import Pair
+from fedcausal.independence.moment.summary import NOTABLE_CORRELATION
 from fedcausal.independence.parameters import MIN_SUPPORT
 from fedcausal.independence.verdicts import VerdictRule
 from fedcausal.protocol.graph_document import Conflict, Edge, Grade, MethodName, Separation, TestKey
@@ -70,6 +71,14 @@ class PairReporter:
                 is_borderline.tolist(),
             )
         )
+
+    def list_bounded_pairs(self) -> tuple[tuple[str, str], ...]:
+        """Return the pairs without power whose test still excludes NOTABLE_CORRELATION."""
+        x, y = self.skeleton.find_pairs("never_observed")
+        bounds, names = self.skeleton.bounds[x, y], np.array(self._names, np.object_)
+        is_bounded = (bounds > 0) & (bounds < NOTABLE_CORRELATION)
+        x, y = order_pairs(x[is_bounded], y[is_bounded])
+        return tuple(zip(names[x].tolist(), names[y].tolist(), strict=True))
 
     def list_overruled_tests(self) -> Iterator[Conflict]:
         knowledge = self._evidence.knowledge

@@ -13,6 +13,10 @@ from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.surrogate import measure_shape_effect
 from fedcausal.protocol.tester import Verdict
 
+# `hidden_effects` covers one wrong member of a set. This factor covers several, and a second cause that the set
+# lacks. journal/false-separations.md compares it with other margins.
+_WRONG_SET_FACTOR = 1.5
+
 
 def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Floats:
     """Return a bound on the direct effect of each pair at `rows`, whose separating tests are in `table`.
@@ -43,7 +47,7 @@ def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Float
         # No profile measures the annual harmonics of a long date, so their error is 1.
         bounds[index] = max(bounds[index], effect + parameters.INDEPENDENT_Z * error * (error < 1))
     # Conditioners that predict x shrink the partial correlation of its edge.
-    bounds /= np.sqrt(evidence.residual_variances[y, x])
+    bounds *= _WRONG_SET_FACTOR / np.sqrt(evidence.residual_variances[y, x])
     undetected_effects = np.maximum(summary.undetected_effects[x, y], summary.undetected_effects[y, x])
     bounds, reversed_keys = np.minimum(np.maximum(bounds, undetected_effects), 1.0), dict[int, TestKey]()
     for index, earlier, derived, given in list_keys(is_derived[y]):
@@ -54,6 +58,7 @@ def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Float
                 causes = evidence.parents[earlier] - {summary.main_inputs[derived]}
                 reversed_keys[index] = TestKey(derived, earlier, causes)
     bounds[list(reversed_keys)] = [
-        test.upper for test in evidence.tester.run_tests(list(reversed_keys.values()))
+        min(_WRONG_SET_FACTOR * test.upper, 1.0)
+        for test in evidence.tester.run_tests(list(reversed_keys.values()))
     ]
     return np.asarray(bounds)

@@ -12,7 +12,7 @@ from fedcausal.independence.family import parameters
 from fedcausal.protocol.tester import Verdict
 
 # The separations without power are expected to hide at most this share of the notable edges, or this many.
-_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.002, 0.15
+_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.004, 0.15
 # `edge_probabilities` trust a small estimate. If its error is a notable effect, the probability grows by this
 # multiple of the share of all pairs that have a notable edge.
 _DENSITY_RATIO = 0.04
@@ -21,10 +21,11 @@ _DENSITY_RATIO = 0.04
 def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return the rows of `evidence.test_columns` that lose their separation, from those of `is_separated`.
 
-    A test has no power if a notable effect is within INDEPENDENT_Z errors of its estimate. The least
-    probable of those pairs stay separated, while their probabilities add up to the limit.
+    A test has no power if a notable effect is within INDEPENDENT_Z errors and the lack of fit of its estimate.
+    The least probable of those pairs stay separated, while their probabilities add up to the limit.
     """
-    x, y, verdicts, effects, errors, _, _ = evidence.test_columns
+    x, y, verdicts, effects, errors, _, misfits = evidence.test_columns
+    margins = parameters.INDEPENDENT_Z * errors + misfits
     # A season within the noise of the profiles is in no test.
     undetected_effects, notable_effects = (
         evidence.summary.undetected_effects,
@@ -40,12 +41,11 @@ def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_])
     units = notable_effects * np.sqrt(evidence.residual_variances[y, x])
     units = np.maximum(units, evidence.tester.min_effect - parameters.MIN_EFFECT)
     is_independent = verdicts == Verdict.INDEPENDENT
-    rows = np.flatnonzero(
-        is_separated & is_independent & (effects + parameters.INDEPENDENT_Z * errors > units)
-    )
+    rows = np.flatnonzero(is_separated & is_independent & (effects + margins > units))
     probabilities = evidence.edge_probabilities[x[rows], y[rows]]
     edge_count = np.count_nonzero(~is_independent & (effects > notable_effects))
-    probabilities += _DENSITY_RATIO * edge_count / len(x) * np.minimum(errors[rows] / units[rows], 1) ** 2
+    relative_errors = np.minimum(margins[rows] / (parameters.INDEPENDENT_Z * units[rows]), 1)
+    probabilities += _DENSITY_RATIO * edge_count / len(x) * relative_errors**2
     values = np.sort(probabilities)
     kept_count = values.cumsum().searchsorted(max(_MAX_MISSED_SHARE * edge_count, _MAX_MISSED_COUNT))
     is_underpowered[rows] |= probabilities >= np.append(values, np.inf)[kept_count]
