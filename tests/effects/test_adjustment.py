@@ -302,6 +302,8 @@ def test_assumed_set_leaves_open_only_paths_with_two_bounded_pairs(
 ):
     fields = {"never_observed": never_observed, "bounded_pairs": tuple(map(tuple, bounded_pairs))}
 
-    adjustment = assume_adjustment(["x o-> y", *edges], "cxmy", extra_variables="m", latent_variables=(), **fields)
+    adjustment = assume_adjustment(
+        ["x o-> y", *edges], "cxmy", extra_variables="m", latent_variables=(), **fields
+    )
 
     assert adjustment.given == expected

@@ -44,7 +44,10 @@ def test_moves_between_separated_and_never_observed_are_listed_apart():
     diff = compare_graphs(old, new)
 
     assert [c.x + c.y for c in diff.changes] == ["cd"]
-    assert [(c.x + c.y, c.after) for c in diff.power_changes] == [("ac", "separated"), ("ad", "never_observed")]
+    assert [(c.x + c.y, c.after) for c in diff.power_changes] == [
+        ("ac", "separated"),
+        ("ad", "never_observed"),
+    ]
 
 
 def test_pairs_outside_a_subset_are_not_changes():

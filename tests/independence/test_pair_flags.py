@@ -76,11 +76,11 @@ def test_separation_has_the_bound_of_its_test():
     expected = study.summarize_test("x", "y", "m").effect_upper
     # With these tiers, m cannot be a common effect that cancels an edge.
     knowledge = Knowledge(tiers=(("x", "m"), ("y",)))
-    # The bound is relative to the deviation that m leaves in y.
+    # The bound is relative to the deviation that m leaves in y, and has a factor for a wrong set.
     assert find_separation(study, knowledge=knowledge).effect_upper == pytest.approx(
-        1.25**0.5 * expected, rel=0.01
+        1.5 * 1.25**0.5 * expected, rel=0.01
     )
-    assert find_separation(study).effect_upper >= 0.99999 * expected
+    assert find_separation(study).effect_upper >= 1.49999 * expected
 
 
 def test_separation_by_a_parent_is_not_borderline():

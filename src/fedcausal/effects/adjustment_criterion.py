@@ -69,7 +69,9 @@ class PossibleGraph:
             self._separation_positions[rows, columns] = np.arange(len(rows))
         self._bounds = np.array([*(s.effect_upper for s in graph.separated), -1])[self._separation_positions]
         # Graphs before test code version 9 do not tell these from the variables whose tests all lack power.
-        self.untested_names = self.hidden_names if graph.latent_variables is UNSET else {*graph.latent_variables}
+        self.untested_names = (
+            self.hidden_names if graph.latent_variables is UNSET else {*graph.latent_variables}
+        )
         # For each variable: the others whose possible edge is among `bounded_pairs`, and is not among them.
         # Both also cover a hidden variable that has tests.
         self._bounded_neighbors, self._unbounded_neighbors = [0] * len(indices), [0] * len(indices)
@@ -77,7 +79,9 @@ class PossibleGraph:
         for pair in list_pairs(graph):
             source, target = indices[pair.source], indices[pair.target]
             if pair.source not in self.untested_names and pair.target not in self.untested_names:
-                neighbors = self._bounded_neighbors if pair[:2] in bounded_pairs else self._unbounded_neighbors
+                neighbors = (
+                    self._bounded_neighbors if pair[:2] in bounded_pairs else self._unbounded_neighbors
+                )
                 neighbors[source] |= 1 << target
                 neighbors[target] |= 1 << source
             if pair.source in self.hidden_names or pair.target in self.hidden_names:
@@ -166,8 +170,8 @@ class PossibleGraph:
     def find_possible_confounders(self, x: int, y: int, preceding: int) -> int:
         """Return the members of `preceding` that may be adjacent to x or to y.
 
-        One that has only bounded pairs with them is left out, unless unbounded pairs lead from it to y around
-        `preceding`. So a back-door path that stays open has two bounded pairs, and their product is negligible.
+        One that has only bounded pairs with them is left out, unless unbounded pairs lead from it to y
+        around `preceding`. So a back-door path that stays open has two bounded pairs, whose product is small.
         """
         causes = _find_reachable(
             1 << y,

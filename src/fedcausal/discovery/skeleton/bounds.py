@@ -13,8 +13,8 @@ from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.surrogate import measure_shape_effect
 from fedcausal.protocol.tester import Verdict
 
-# `hidden_effects` covers one wrong member of a set. This factor covers several, and a second cause that the set
-# lacks. journal/false-separations.md compares it with other margins.
+# `hidden_effects` covers one wrong member of a set. This factor covers several wrong or absent members.
+# journal/false-separations.md compares it with other margins.
 _WRONG_SET_FACTOR = 1.5
 
 

@@ -11,8 +11,9 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.protocol.tester import Verdict
 
-# The separations without power are expected to hide at most this share of the notable edges, or this many.
-_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.004, 0.15
+# The separations without power are expected to hide at most this share of the dependent pairs with a notable
+# effect, or this many edges. Noise adds inconclusive pairs, which must not raise that limit.
+_MAX_MISSED_SHARE, _MAX_MISSED_COUNT = 0.005, 0.15
 # `edge_probabilities` trust a small estimate. If its error is a notable effect, the probability grows by this
 # multiple of the share of all pairs that have a notable edge.
 _DENSITY_RATIO = 0.04
@@ -21,8 +22,8 @@ _DENSITY_RATIO = 0.04
 def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return the rows of `evidence.test_columns` that lose their separation, from those of `is_separated`.
 
-    A test has no power if a notable effect is within INDEPENDENT_Z errors and the lack of fit of its estimate.
-    The least probable of those pairs stay separated, while their probabilities add up to the limit.
+    A test has no power if its bound, which includes the lack of fit, exceeds a notable effect. The least
+    probable of those pairs stay separated, while their probabilities add up to the limit.
     """
     x, y, verdicts, effects, errors, _, misfits = evidence.test_columns
     margins = parameters.INDEPENDENT_Z * errors + misfits
@@ -47,6 +48,7 @@ def find_underpowered_pairs(evidence: Evidence, is_separated: NDArray[np.bool_])
     relative_errors = np.minimum(margins[rows] / (parameters.INDEPENDENT_Z * units[rows]), 1)
     probabilities += _DENSITY_RATIO * edge_count / len(x) * relative_errors**2
     values = np.sort(probabilities)
-    kept_count = values.cumsum().searchsorted(max(_MAX_MISSED_SHARE * edge_count, _MAX_MISSED_COUNT))
+    dependent_count = np.count_nonzero((verdicts == Verdict.DEPENDENT) & (effects > notable_effects))
+    kept_count = values.cumsum().searchsorted(max(_MAX_MISSED_SHARE * dependent_count, _MAX_MISSED_COUNT))
     is_underpowered[rows] |= probabilities >= np.append(values, np.inf)[kept_count]
     return is_underpowered
