@@ -144,7 +144,24 @@ A derived variable had a bound of 0 with every earlier variable, also with its o
 On seeds from 301, 10 of 397 separated true edges exceed their bound, where release 0.8.0 had 30 of 382 on other seeds. In 7 of the 10, the effect has a hidden cause, and the benchmark's true effect is that given it.
 Where the path through that cause cancels the edge, the distribution is that of a graph without it, so **that is a limit of any method**. The sets of five of the 7 also lack an observed cause. The other three lack two or more weak causes, or exceed the bound by 2%.
 
-In later tuning studies, 33 development edges exceeded their bound, about 3% of those that were separated. Also covering the effect given the earlier end's causes left 29, and a factor of 1.5 on every bound left 11. Neither was kept.
+In later tuning studies, 33 development edges exceeded their bound, about 3% of those that were separated. Also covering the effect given the earlier end's causes left 29, and a factor of 1.5 on every bound left 11. Neither was kept then.
+
+A third study had the 425 separated true edges of about 120 development searches from seed 1801. Most of the 17 above their bound had a set with several wrong or absent members, which no single change covers.
+
+| The bound also gets | True edges above it | Median width | 99th percentile |
+|---|---|---|---|
+| Nothing | 17 | 1 | 1 |
+| The sum of all probable changes, in place of the largest | 12 | 1.04 | 1.44 |
+| The same, however improbable | 10 | 1.05 | 2.5 |
+| The lack of fit once more | 8 | 1.08 | 1.54 |
+| Both the sum and the lack of fit | 6 | 1.16 | 1.64 |
+| Half of what the set explains | 5 | 1.12 | 2.95 |
+| A factor of 2 where the probability of an edge exceeds 0.0001 | 10 | 1 | 2 |
+| A factor of 1.2; of 1.3 | 8; 6 | 1.2; 1.3 | 1.2; 1.3 |
+| **A factor of 1.5** | 3 | 1.5 | 1.5 |
+
+**The guess that a targeted margin would be much cheaper was wrong:** the excess is mostly under a third, and no feature predicts it. The factor applies to the slope r / √(1 - r²), since a bound of 1 makes a pair `unresolved`, which cost one of the 300 oracle graphs.
+Of the three that remain, two are one edge that a hidden cause cancels, at both prices.
 
 ## Seasons
 

@@ -36,6 +36,23 @@ The columns "after" include the [fixes for declared variables](bugs/derived-vari
 - A study may always miss 0.15 edges. With 0.1, a chain of six variables at small sites lost a separation and four marks.
 - Counting only tests that lack power at an estimate of 0 left 0.88% at 40 variables, against 0.70%.
 
+## The limit, measured again
+
+At 300 variables that rule withheld 13% of the pairs and separated 0.3% of the clear edges, so the limit looked too cautious. Most of those pairs do lack power: their median error is 0.6 of a notable effect.
+Each cell has the percent of the clear edges that are `separated`, and of the tested pairs that lose their separation. The studies are from seed 1801: about 70 of 40 variables at each price, two of 120 and of 300, one of 300 at the quarterly price, and one with 200 sites.
+
+| Rule | 40, run | 40, quarterly | 300, run | 300, quarterly | 200 sites |
+|---|---|---|---|---|---|
+| Release 0.11.0 (on the first 46 studies of 40 variables) | 0.35, 5.8 | 0.66, 23 | 0.28, 12.8 | 0.45, 30 | 0.74, 48 |
+| 0.4% of the notable edges, with the lack of fit in the power (the same 46) | 0.39, 4.1 | 0.74, 18 | 0.28, 9.1 | 0.34, 26 | **1.3**, 42 |
+| 0.5% of the *dependent* notable pairs | 0.53, 2.3 | 0.79, 16 | 0.34, 6.3 | 0.45, 23 | 0.74, 47 |
+| **The same, with the lack of fit in the power** | 0.46, 3.6 | 0.61, 18 | 0.28, 7.9 | 0.34, 25 | 0.74, 47 |
+| The same at 0.7% | 0.53, 2.0 | 0.81, 14 | 0.39, 5.2 | 0.68, 21 | 0.93, 44 |
+
+- The notable edges had included the inconclusive pairs, of which noise makes many. So the limit was highest where the probabilities are least reliable.
+- A moment test whose lack of fit exceeds a notable effect had counted as powerful. Two of the three separated clear edges of one study of 300 variables had such a test.
+- Two further changes gained under 0.15 points and were not kept: always withholding a pair from a probability of 1% or 2%, and a density term that keeps growing beyond an error of one notable effect.
+
 ## The cost for `adjust`
 
 An independent test, by a model, compared commit b117a665 with this rule on two development studies with tiers (seed 1701). It asked for the total effect of each clear edge.
@@ -46,7 +63,17 @@ An independent test, by a model, compared commit b117a665 with this rule on two 
 | 300, 40, 10 million | 24, then 5,075 | 865 | 18, then 4 | 865, then 771 | 19, then 115 |
 
 Under the assumption, each lost effect is `not_held`: the set gains every earlier variable that is `never_observed` with either end. Only 9 of the 5,075 pairs are clear edges.
-Omitting those variables would restore the effects, but take a test without power for a separation again.
+
+A test without power for an odds ratio of 1.3 between two rare conditions still bounds their correlation: to 0.008 at the median, and 0.018 at the 90th percentile. The graph had dropped that bound, so `adjust` could not tell the pair from one without any records.
+It now lists the pairs with a bound under 0.05 as `bounded_pairs`. The list has no statistic, so it needs no concealment. The next table has the 893 clear edges of a study of 300 variables (seed 1801, with tiers), with the limit of release 0.11.0.
+
+| A bounded pair | `identified` | Wrongly `no_effect` | With the assumption | Its largest set |
+|---|---|---|---|---|
+| May be any edge | 6 | 0 | 784 | 137 |
+| Counts as separated | 14 | **5** | 879 | 29 |
+| **May be any edge, but a back-door path with two of them is negligible** | 6 | 0 | 875 | 41 |
+
+So the effects that `adjust` lost without the assumption cannot be restored rightly. Even with all bounded pairs separated, 828 of the 893 fail because no separation shows that their first edge is free of confounding.
 
 ## Why 200 small sites confirm so little
 

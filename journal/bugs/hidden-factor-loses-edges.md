@@ -10,6 +10,7 @@
 
 **Cost.** Nearly all pairs of such a clique are `unresolved`. Without the condition on its size, a dense graph had too many unresolved pairs.
 
-**Open.** The remaining separators have two or three members, and the noise breaks their tetrads. `test_hidden_factor_behind_150_variables_separates_at_most_one_percent_of_their_pairs` in `tests/accuracy/test_open_bugs.py` is an expected failure.
+**Fixed later.** The 2% among 150 effects had a small set that was selected to cancel the pair, and an error of 0.065. The rule for tests without power left them, because 11,000 inconclusive pairs raised its limit to about 20 edges.
+It now counts only the dependent pairs. In four studies with 20,000 to 120,000 records, 0.02% to 0.97% of the pairs are `separated`.
 
-**Test.** `test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_their_pairs` in `tests/accuracy/test_low_power.py`.
+**Test.** `test_hidden_factor_separates_at_most_one_percent_of_the_pairs_of_its_effects` in `tests/accuracy/test_low_power.py`.

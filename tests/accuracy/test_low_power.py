@@ -94,13 +94,14 @@ def test_small_effect_of_the_moments_is_no_dependence_if_an_imprecise_family_sho
     assert evidence._choose_test(moment_test, family_test).verdict == expected
 
 
-def test_hidden_factor_behind_50_variables_separates_at_most_one_percent_of_their_pairs():
+@pytest.mark.parametrize("variable_count", [50, 150])
+def test_hidden_factor_separates_at_most_one_percent_of_the_pairs_of_its_effects(variable_count):
     def generate_columns(rng, row_count, site_index):
         factor = rng.normal(size=row_count)
-        return {f"v{index:02}": add_noise(rng, factor) for index in range(50)}
+        return {f"v{index:03}": add_noise(rng, factor) for index in range(variable_count)}
 
     graph = search_case(Case(generate_columns, ""), (20_000,) * 2).graph
-    assert len(graph.separated) <= 50 * 49 / 2 / 100
+    assert len(graph.separated) <= variable_count * (variable_count - 1) / 2 / 100
 
 
 @mark_open_bug("a condition that only another site releases counts as a possible separator")

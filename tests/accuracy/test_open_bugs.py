@@ -31,20 +31,6 @@ def test_shared_interaction_of_three_variables_gives_no_false_edge():
     check_no_false_edge(Case(generate_columns, "a>x b>x c>x a>y b>y c>y"))
 
 
-@mark_open_bug("at that noise, 2% of the pairs fit no factor with their small separators")
-def test_hidden_factor_behind_150_variables_separates_at_most_one_percent_of_their_pairs():
-    def generate_columns(rng, row_count, site_index):
-        factor = rng.normal(size=row_count)
-        return {f"v{index:03}": add_noise(rng, factor) for index in range(150)}
-
-    graph = search_case(Case(generate_columns, ""), (20_000,) * 2).graph
-    pair_count = 150 * 149 // 2
-    check_promise(
-        len(graph.separated) <= pair_count / 100,
-        f"{len(graph.separated)} of {pair_count} pairs are separated",
-    )
-
-
 @mark_open_bug("a moment test's interval omits the variance between sites")
 def test_moment_interval_covers_the_mean_of_differing_site_effects():
     def is_mean_covered(seed):

@@ -47,9 +47,9 @@ def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Float
         # No profile measures the annual harmonics of a long date, so their error is 1.
         bounds[index] = max(bounds[index], effect + parameters.INDEPENDENT_Z * error * (error < 1))
     # Conditioners that predict x shrink the partial correlation of its edge.
-    bounds *= _WRONG_SET_FACTOR / np.sqrt(evidence.residual_variances[y, x])
+    bounds = _widen_bounds(bounds / np.sqrt(evidence.residual_variances[y, x]))
     undetected_effects = np.maximum(summary.undetected_effects[x, y], summary.undetected_effects[y, x])
-    bounds, reversed_keys = np.minimum(np.maximum(bounds, undetected_effects), 1.0), dict[int, TestKey]()
+    bounds, reversed_keys = np.maximum(bounds, undetected_effects.clip(max=1)), dict[int, TestKey]()
     for index, earlier, derived, given in list_keys(is_derived[y]):
         if summary.is_fixed(derived, given):
             # The inputs separate the pair without any measurement, which says nothing if `y` causes `x`.
@@ -57,8 +57,12 @@ def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Float
             if not evidence.knowledge.must_precede[earlier, derived]:
                 causes = evidence.parents[earlier] - {summary.main_inputs[derived]}
                 reversed_keys[index] = TestKey(derived, earlier, causes)
-    bounds[list(reversed_keys)] = [
-        min(_WRONG_SET_FACTOR * test.upper, 1.0)
-        for test in evidence.tester.run_tests(list(reversed_keys.values()))
-    ]
+    reversed_tests = evidence.tester.run_tests(list(reversed_keys.values()))
+    bounds[list(reversed_keys)] = _widen_bounds(np.array([test.upper for test in reversed_tests]))
     return np.asarray(bounds)
+
+
+def _widen_bounds(bounds: Floats) -> Floats:
+    """Multiply the slope r / sqrt(1 - r^2) of each bound r by _WRONG_SET_FACTOR. Only 1 or more gives 1."""
+    bounds = bounds.clip(max=1)
+    return np.asarray(_WRONG_SET_FACTOR * bounds / np.sqrt(1 + (_WRONG_SET_FACTOR**2 - 1) * bounds**2))
