@@ -65,7 +65,7 @@ An independent test, by a model, compared commit b117a665 with this rule on two 
 Under the assumption, each lost effect is `not_held`: the set gains every earlier variable that is `never_observed` with either end. Only 9 of the 5,075 pairs are clear edges.
 
 A test without power for an odds ratio of 1.3 between two rare conditions still bounds their correlation: to 0.008 at the median, and 0.018 at the 90th percentile. The graph had dropped that bound, so `adjust` could not tell the pair from one without any records.
-It now lists the pairs with a bound under 0.05 as `bounded_pairs`. The list has no statistic, so it needs no concealment. The next table has the 893 clear edges of a study of 300 variables (seed 1801, with tiers), with the limit of release 0.11.0.
+It now lists the pairs with a bound under 0.05 as `bounded_pairs`. Concealment removes the pairs that a withholding site holds. The next table has the 893 clear edges of a study of 300 variables (seed 1801, with tiers), with the limit of release 0.11.0.
 
 | A bounded pair | `identified` | Wrongly `no_effect` | With the assumption | Its largest set |
 |---|---|---|---|---|

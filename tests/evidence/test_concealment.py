@@ -56,6 +56,14 @@ def test_bundle_has_no_statistic_of_a_pair_that_the_site_holds(search, site, tmp
     assert all(s.effect_upper == 1 for s in graph.separated if {s.x, s.y} <= site.variable_names)
 
 
+def test_pair_that_the_site_holds_is_not_listed_as_bounded(search, site):
+    first, second, *_ = sorted(site.variable_names)
+    other_pair = first, min(set(search.graph.variables) - site.variable_names)
+    graph = msgspec.structs.replace(search.graph, bounded_pairs=((first, second), other_pair))
+
+    assert Concealment(search.roster, [site.name]).conceal_graph(graph).bounded_pairs == (other_pair,)
+
+
 def test_explanations_do_not_depend_on_the_withheld_answers(search, site):
     bodies = {key: answer.body for key, answer in search.answers.items()}
     [key] = [key for key in bodies if (key.site, key.query) == (site.name, MomentQuery())]

@@ -14,6 +14,7 @@ from itertools import combinations
 from typing import TypeVar
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -100,8 +101,10 @@ class Concealment:
             return graph
         # A note of the data check compares one site's values with the other sites'.
         prefixes = (NOTE_PREFIX, _SAMPLE_NOTE_PREFIX) if self._uncounted_sites else (NOTE_PREFIX,)
+        bounded_pairs = tuple(pair for pair in graph.bounded_pairs or () if not self.covers_pair(*pair))
         return replace(
             self.conceal_record_counts(graph),
+            bounded_pairs=bounded_pairs or UNSET,
             edges=tuple(map(self.conceal_finding, graph.edges)),
             separated=tuple(map(self.conceal_finding, graph.separated)),
             notes=tuple(note for note in graph.notes if not note.startswith(prefixes)),
