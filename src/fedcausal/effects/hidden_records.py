@@ -6,7 +6,7 @@ value get average features. See journal/hidden-records.md.
 
 import math
 from collections.abc import Sequence
-from typing import cast
+from typing import NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,9 +34,52 @@ def bound_suppressed_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Arr
 
 
 def bound_nominal_counts(cohorts: Sequence[ReleasedCohort], name: str) -> Array:
-    """Like `bound_suppressed_counts`, but 0 for an ordinal variable, whose trend has `tails.py` instead."""
+    """Like `bound_suppressed_counts`, but 0 for an ordinal variable, which has `list_displacements`."""
     is_ordinal = cohorts[0].get_marginal(name).variable.type == "ordinal"
     return np.zeros(len(cohorts)) if is_ordinal else bound_suppressed_counts(cohorts, name)
+
+
+class Displacements(NamedTuple):
+    """What changes if all records of an ordinal variable's suppressed levels lie on one of those levels.
+
+    The axes are the cohort and that level. A released level changes nothing.
+    """
+
+    # The signed change of the variable's mean, in levels.
+    mean_shifts: Array
+    # The variance of the released levels, as a share of the true one.
+    variance_shares: Array
+
+    def bound_covariance_changes(self, covariances: Array, other_values: Array, exponent: float) -> Array:
+        """Return the most by which each cohort's covariance with another variable falls, then rises.
+
+        The records can have any of the centered `other_values`. The covariance is rescaled to the variance of
+        the released levels, with `exponent` 1 for a slope and 0.5 for a correlation.
+        """
+        extremes = np.array([other_values.min(axis=1), other_values.max(axis=1)])[:, :, None]
+        true_values = self.variance_shares**exponent * (covariances[:, None] + self.mean_shifts * extremes)
+        changes = true_values - covariances[:, None]
+        return np.array([-changes.min(axis=(0, 2)), changes.max(axis=(0, 2))])
+
+
+def list_displacements(cohorts: Sequence[ReleasedCohort], name: str) -> Displacements | None:
+    """Return None unless the variable is ordinal, and a cohort can have records on a suppressed level."""
+    if cohorts[0].get_marginal(name).variable.type != "ordinal":
+        return None
+    if not (suppressed_counts := bound_suppressed_counts(cohorts, name)).any():
+        return None
+    counts = np.array([cohort.get_marginal(name).level_counts for cohort in cohorts], np.float64)
+    levels, totals = np.arange(counts.shape[1]), counts.sum(axis=1, keepdims=True)
+    nearest_levels = np.array(
+        [
+            released[np.abs(levels[:, None] - released).argmin(axis=1)]
+            for released in map(np.flatnonzero, counts)
+        ]
+    )
+    shares, means = suppressed_counts[:, None] / totals, (counts @ levels)[:, None] / totals
+    variances = (counts * (levels - means) ** 2).sum(axis=1, keepdims=True) / totals + 1e-12
+    added_variances = shares * ((levels - means) ** 2 - (nearest_levels - means) ** 2).clip(0)
+    return Displacements(shares * (levels - nearest_levels), variances / (variances + added_variances))
 
 
 def find_receiving_levels(marginal: Marginal) -> NDArray[np.bool_]:
@@ -90,6 +133,8 @@ def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[st
     question, cohorts = scope.question, scope.cohorts
     counts = {name: bound_nominal_counts(cohorts, name) for name in (question.outcome, question.exposure)}
     counts |= {name: bound_suppressed_counts(cohorts, name) for name in scope.covariates}
+    if displacements := list_displacements(cohorts, question.exposure):
+        counts[question.exposure] = bound_suppressed_counts(cohorts, question.exposure)
     bounds = {(item.site, item.cohort.cohort_id): np.zeros(len(exposure.features)) for item in cohorts}
     for index in np.flatnonzero(sum(counts.values())):
         cohort, leverages = cohorts[index], np.zeros(len(exposure.features))
@@ -100,9 +145,12 @@ def bound_merged_scores(scope: Scope, exposure: Exposure) -> tuple[dict[tuple[st
                 distance = table.magnitude if is_level else min(table.magnitude, limit)
                 leverages[column] = exposure.step * distance / table.deviation**2
         scores = leverages * sum(item[index] for name, item in counts.items() if name != question.exposure)
-        if own_count := counts[question.exposure][index]:
+        level_counts = cohort.get_marginal(question.exposure).level_counts
+        if displacements:
+            shift = np.abs(displacements.mean_shifts[index] * displacements.variance_shares[index]).max()
+            scores += shift * level_counts.sum() / max(cohort.get_variance(question.exposure), 1e-12)
+        elif own_count := counts[question.exposure][index]:
             # These records lie on the exposure's commonest level.
-            level_counts = cohort.get_marginal(question.exposure).level_counts
             scores += own_count * level_counts.sum() / level_counts.max()
         bounds[cohort.site, cohort.cohort.cohort_id] = _bound_residual(scope, cohort) * scores
     return bounds, [name for name, item in counts.items() if item.any()]

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterator, Sequence
-from itertools import product
+from itertools import compress, product
 from typing import NamedTuple
 
 import numpy as np
@@ -12,11 +12,19 @@ from numpy.typing import NDArray
 from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.hidden_records import (
+    Displacements,
     allow_for_attenuation,
     bound_nominal_counts,
     bound_unmasked_counts,
+    list_displacements,
 )
-from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array, Estimates, compute_wald_intervals
+from fedcausal.effects.meta_analysis import (
+    NORMAL_QUANTILE,
+    Array,
+    Estimates,
+    Intervals,
+    compute_wald_intervals,
+)
 from fedcausal.effects.models import MAX_REPORTED_LEVEL_COUNT, Scope
 from fedcausal.effects.moments import MomentTable
 from fedcausal.effects.odds_ratios import estimate_log_odds_ratios
@@ -53,8 +61,9 @@ class _Contrast(NamedTuple):
     # The two parts of the title: about the outcome, and about the exposure.
     title: str
     label: str
-    # For each cohort. An odds ratio has the curve of its logarithm.
-    estimates: Estimates | EffectCurve
+    # For each cohort. An odds ratio has the curve of its logarithm. If there are two elements, the first has
+    # the allowances of the lower bound, and the second those of the upper one.
+    estimates: Sequence[Estimates | EffectCurve]
     is_usable: NDArray[np.bool_]
     # The arguments of `allow_for_attenuation`.
     lost_counts: Array
@@ -136,7 +145,13 @@ class MomentEstimator:
         (exposure, outcome), cohorts = names, [self._consortium.cohorts[row] for row in rows]
         suppressed_counts = [bound_nominal_counts(cohorts, name) for name in names]
         x_unmasked, y_unmasked = [bound_unmasked_counts(cohorts, name) for name in names]
-        merged_names = [name for name, counts in zip(names, suppressed_counts, strict=True) if counts.any()]
+        displacements = [list_displacements(cohorts, name) for name in names]
+        # A difference in an ordinal outcome has `tail_biases`, and a note of its own.
+        is_merged = (
+            suppressed_counts[EXPOSURE].any() or displacements[EXPOSURE],
+            suppressed_counts[OUTCOME].any(),
+        )
+        merged_names = list(compress(names, is_merged))
         merged_notes = (wording.describe_merged_levels(merged_names),) if merged_names else ()
         x, y = map(self._consortium.dictionary.get_variable, (exposure, outcome))
         x_scale, y_scale = scales
@@ -167,17 +182,24 @@ class MomentEstimator:
                 title = wording.describe_correlation(x, y)
                 correlations = regression.estimate_correlations(*terms)
                 is_usable = np.isfinite(correlations.variances)
-                yield _Contrast("correlation", title, "", correlations, is_usable, *attenuation)
+                changes = _bound_displaced_covariances(regression, terms, scales, displacements, 0.5)
+                changes /= np.sqrt(terms[EXPOSURE].variances * terms[OUTCOME].variances)
+                bounded = [correlations._replace(biases=correlations.biases + row) for row in changes]
+                yield _Contrast("correlation", title, "", bounded, is_usable, *attenuation)
+            trend_changes = _bound_displaced_covariances(regression, terms, scales, displacements[:1], 1.0)
             label = wording.describe_exposure(x, x_contrast, step)
             if isinstance(y_scale, LevelScale):
                 ratios = estimate_log_odds_ratios(regression, terms, (x_scale, y_scale), (x_level, y_level))
                 bias_shares, clipped_name = _assess_clipping(
                     regression, terms, scales, (exposure, outcome), ratios.is_usable
                 )
-                curve = ratios._replace(
-                    bias_shares=ratios.bias_shares + bias_shares,
-                    covariance_biases=ratios.covariance_biases + merged_covariances,
-                ).build_curve(step)
+                curves = [
+                    ratios._replace(
+                        bias_shares=ratios.bias_shares + bias_shares,
+                        covariance_biases=ratios.covariance_biases + merged_covariances + row,
+                    ).build_curve(step)
+                    for row in trend_changes
+                ]
                 title = wording.describe_level_outcome(
                     "odds_ratio", y, y_scale.levels[y_level], y_scale.levels[0]
                 )
@@ -186,7 +208,7 @@ class MomentEstimator:
                     "odds_ratio",
                     title,
                     label,
-                    curve,
+                    curves,
                     ratios.is_usable,
                     *attenuation,
                     clipped_name,
@@ -216,7 +238,10 @@ class MomentEstimator:
                 for side, scale in enumerate(scales):
                     is_usable &= regression.bound_clipped_shares(side, scale) <= _MAX_CLIPPED_SHARE
                 variances = np.where(is_usable, variances, np.inf)
-                slopes = Estimates(step * values, step**2 * variances, step * biases)
+                slopes = [
+                    Estimates(step * values, step**2 * variances, step * (biases + row))
+                    for row in trend_changes / terms[EXPOSURE].variances
+                ]
                 notes = (wording.describe_suppressed_levels(outcome),) * bool(tail_biases.any())
                 title = wording.describe_difference(y)
                 yield _Contrast(
@@ -234,14 +259,10 @@ class MomentEstimator:
     def _combine_cohorts(
         self, scope: Scope, contrast: _Contrast, rows: NDArray[np.intp], record_counts: Array
     ) -> Effect:
-        measure, estimates, question = contrast.measure, contrast.estimates, scope.question
+        measure, question = contrast.measure, scope.question
         cohorts = self._consortium.cohorts
         site_names, site_indices = np.unique([cohorts[row].site for row in rows], return_inverse=True)
-        intervals = (
-            compute_score_intervals(estimates, site_indices)
-            if isinstance(estimates, EffectCurve)
-            else compute_wald_intervals(estimates, site_indices)
-        )
+        intervals = _compute_intervals(contrast.estimates, site_indices)
         influential_counts = contrast.influential_counts * contrast.is_usable
         intervals = allow_for_attenuation(intervals, contrast.lost_counts, influential_counts, site_indices)
         site_counts = np.bincount(site_indices, record_counts * contrast.is_usable)
@@ -267,6 +288,43 @@ class MomentEstimator:
             contrast=contrast.label,
         )
         return complete_effect(effect, contrast.outcome_share, contrast.notes)
+
+
+def _bound_displaced_covariances(
+    regression: Regression,
+    terms: tuple[Term, Term],
+    scales: Sequence[Scale],
+    displacements: Sequence[Displacements | None],
+    exponent: float,
+) -> Array:
+    """Sum `bound_covariance_changes` over the sides. Without any displacement, return one row of zeros."""
+    changes = np.zeros((1, len(regression.moments.record_counts)))
+    for side, item in enumerate(displacements):
+        if item:
+            other_values = regression.compute_values(1 - side, scales[1 - side], terms[1 - side])
+            covariances = regression.compute_covariances(*terms)
+            changes = changes + item.bound_covariance_changes(covariances, other_values, exponent)
+    return changes
+
+
+def _compute_intervals(
+    estimates: Sequence[Estimates | EffectCurve], site_indices: NDArray[np.intp]
+) -> Intervals:
+    """`estimates` are those of `_Contrast`."""
+    intervals = [
+        compute_score_intervals(item, site_indices)
+        if isinstance(item, EffectCurve)
+        else compute_wald_intervals(item, site_indices)
+        for item in estimates
+    ]
+    first, last, is_upper = intervals[0], intervals[-1], np.array([False, False, True])
+    return first._replace(
+        sites=np.where(is_upper, last.sites, first.sites),
+        combined=np.where(is_upper, last.combined, first.combined),
+        prediction=None
+        if first.prediction is None or last.prediction is None
+        else np.where(is_upper, last.prediction, first.prediction),
+    )
 
 
 def _assess_clipping(
