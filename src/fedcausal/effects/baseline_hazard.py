@@ -5,15 +5,18 @@ The family's exposure is the cumulative baseline hazard u(T), scaled to end at 1
 
 Adding `step * g(u)` to the log hazard has the score `event * g(u) - fitted * mean(g)`, where `mean` is over 0
 to u. The mean of a polynomial is a polynomial of the same degree. So the site's sums over h determine the
-scores and the information of the full likelihood. See journal/baseline-hazard.md.
+scores and the information of the full likelihood. Where many records share a time, g is constant on the
+interval of u that ends there, as in Breslow's rule, and the nearest polynomial replaces its mean.
+See journal/baseline-hazard.md.
 """
 
+import math
 from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
-from numpy.polynomial import chebyshev, legendre
+from numpy.polynomial import chebyshev
 
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.newton_step import ScoreEquations
@@ -22,13 +25,15 @@ from fedcausal.protocol.family_queries import Family, Spline, Term
 # Those of `ModelCohort.time_quantiles`.
 TIME_PROBABILITIES = np.linspace(0, 1, 21)
 _KNOT_VALUES = np.linspace(0, 1, 65)
-_MIDPOINTS = (_KNOT_VALUES[1:] + _KNOT_VALUES[:-1]) / 2
 # The time terms share one noise floor, so a fit adds degrees only while the highest ones have large steps.
 _DEGREE_INCREMENT, _MAX_DEGREE = 2, 6
 _MIN_Z_SCORE, _MIN_STEP = 3.0, 0.07
 # Limits one round's change of the log hazard, at times with too few events to correct it.
 _MAX_LOG_CHANGE = 2.0
 _MIN_RISK_SHARE = 0.01
+_FINE_MIDPOINTS = (np.arange(1024) + 0.5) / 1024
+# A longer follow-up has ties that are too small to bias a ratio, and a site's grid does not resolve them.
+MAX_TIED_END = 100
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -36,16 +41,78 @@ class Baseline(msgspec.Struct, frozen=True):
     knots: tuple[float, ...]
     # The time terms of higher degrees are 0, so a site omits them.
     degree: int = _DEGREE_INCREMENT
+    # Ascending. All records up to the first of these times are tied, and so are those after one and up to the
+    # next. Later times are continuous. Unset before code version 5.
+    tied_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    # Whether the last two time terms are those of `_list_probes`. Only a first round has them.
+    has_probes: bool | msgspec.UnsetType = msgspec.UNSET
+
+    @property
+    def first_value(self) -> float:
+        """The cumulative hazard of the first tied time. It gives an event at time 0 a positive exposure."""
+        return float(np.interp(self.tied_times[0], self.knots, _KNOT_VALUES)) if self.tied_times else 0.0
 
 
 def build_constant_baseline(end: float) -> Baseline:
     return Baseline(_round_knots(end * _KNOT_VALUES))
 
 
+def build_first_baseline(end: float, first_time: float | msgspec.UnsetType) -> Baseline:
+    """`first_time` is that of `ModelCohort`."""
+    if first_time is msgspec.UNSET:
+        return build_constant_baseline(end)
+    return replace(build_constant_baseline(end), tied_times=(first_time,), has_probes=True)
+
+
 def list_time_terms(time_name: str, baseline: Baseline) -> list[Term]:
-    values = np.zeros((_MAX_DEGREE, len(_KNOT_VALUES)))
-    values[: baseline.degree] += _evaluate_terms(_KNOT_VALUES, baseline.degree).T[1:].round(6)
-    return [(Spline(time_name, baseline.knots, tuple(row)),) for row in values.tolist()]
+    knots, cumulative_hazards = _list_spline_knots(baseline)
+    values = np.zeros((_MAX_DEGREE, len(knots)))
+    values[: baseline.degree] += _evaluate_terms(baseline, cumulative_hazards).T[1:].round(6)
+    splines = [Spline(time_name, knots, tuple(row)) for row in values.tolist()]
+    if baseline.has_probes:
+        splines[-2:] = _list_probes(time_name, knots[0], knots[-1])
+    return [(spline,) for spline in splines]
+
+
+def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
+    """Return the times and their cumulative hazards. A spline is constant before its first knot."""
+    if not baseline.tied_times:
+        return baseline.knots, _KNOT_VALUES
+    first = baseline.tied_times[0]
+    knots = (first, *(knot for knot in baseline.knots if knot > first))
+    return knots, np.interp(knots, baseline.knots, _KNOT_VALUES).round(9)
+
+
+def _list_probes(time_name: str, first_time: float, end: float) -> list[Spline]:
+    """Return the terms that `tied_times.py` reads: the indicator of the first tied time, and a wave.
+
+    The wave is 1 at whole numbers and -1 halfway between them. It is 0 at time 0 and at `end`.
+    """
+    indicator = Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))
+    if not _can_tie_whole_times(end):
+        return [indicator, Spline(time_name, (0.0, end), (0.0, 0.0))]
+    peaks = [index / 2 for index in range(1, 2 * math.ceil(end - 0.75) - 1)]
+    values = (0.0, *(-1.0 if peak % 1 else 1.0 for peak in peaks), 0.0)
+    return [indicator, Spline(time_name, (peaks[0] - 0.25, *peaks, peaks[-1] + 0.25), values)]
+
+
+def _can_tie_whole_times(end: float) -> bool:
+    return 2 <= end <= MAX_TIED_END
+
+
+def tie_whole_times(baseline: Baseline) -> Baseline:
+    first_times, end = (baseline.tied_times or ())[:1], baseline.knots[-1]
+    if not _can_tie_whole_times(end):
+        return baseline
+    later_times = (float(time) for time in range(1, math.ceil(end)) if time > max(first_times, default=0))
+    return _limit_degree(replace(baseline, tied_times=(*first_times, *later_times, end)))
+
+
+def raise_first_hazard(baseline: Baseline, first_value: float) -> Baseline:
+    """Return the constant `baseline` with about this cumulative hazard at its first tied time."""
+    is_first = _FINE_MIDPOINTS < max(baseline.first_value, _FINE_MIDPOINTS[1])
+    ratio = first_value / (1 - first_value) * (~is_first).sum() / is_first.sum()
+    return _scale_hazard(baseline, np.where(is_first, max(ratio, 1.0), 1.0), baseline.degree)
 
 
 def apply_baseline(family: Family, baseline: Baseline) -> Family:
@@ -54,7 +121,8 @@ def apply_baseline(family: Family, baseline: Baseline) -> Family:
     name, terms = family.exposure.variable, list(family.terms)
     for index, term in zip(family.time_term_indices, list_time_terms(name, baseline), strict=True):
         terms[index - 1] = term
-    exposure = Spline(name, baseline.knots, tuple(_KNOT_VALUES.tolist()))
+    knots, cumulative_hazards = _list_spline_knots(baseline)
+    exposure = Spline(name, knots, tuple(cumulative_hazards.tolist()))
     return replace(family, terms=tuple(terms), exposure=exposure)
 
 
@@ -62,7 +130,8 @@ def choose_degree(degree: int, steps: Array, variances: Array) -> int:
     """Return the next round's degree, from the pooled Newton steps of the time terms."""
     is_large = steps**2 > np.maximum(_MIN_Z_SCORE**2 * variances, _MIN_STEP**2)
     return min(
-        degree + _DEGREE_INCREMENT * bool(is_large[degree - _DEGREE_INCREMENT : degree].any()), _MAX_DEGREE
+        degree + _DEGREE_INCREMENT * bool(is_large[max(degree - _DEGREE_INCREMENT, 0) : degree].any()),
+        _MAX_DEGREE,
     )
 
 
@@ -71,11 +140,32 @@ def update_baseline(
 ) -> Baseline:
     """Add the Newton `step` of the time terms to the log hazard. `degree` is that of the result."""
     weights = step[: baseline.degree] @ _build_directions(baseline, time_quantiles)[1:]
-    changes = (_evaluate_terms(_MIDPOINTS, baseline.degree) @ weights).clip(-_MAX_LOG_CHANGE, _MAX_LOG_CHANGE)
-    cumulative = np.append(0, np.cumsum(np.exp(changes)))
-    return Baseline(
-        _round_knots(np.interp(_KNOT_VALUES, cumulative / cumulative[-1], baseline.knots)), degree
+    changes = _evaluate_terms(baseline, _move_to_ties(baseline, _FINE_MIDPOINTS)) @ weights
+    return _scale_hazard(baseline, np.exp(changes.clip(-_MAX_LOG_CHANGE, _MAX_LOG_CHANGE)), degree)
+
+
+def _scale_hazard(baseline: Baseline, factors: Array, degree: int) -> Baseline:
+    """Multiply the hazard by `factors`, one for each of `_FINE_MIDPOINTS`."""
+    new_values, old_values = (
+        np.append(0, np.cumsum(factors)) / factors.sum(),
+        np.linspace(0, 1, len(factors) + 1),
     )
+    knots = np.interp(np.interp(_KNOT_VALUES, new_values, old_values), _KNOT_VALUES, baseline.knots)
+    if baseline.tied_times:
+        # The hazard can jump at the first tied time. The earlier knots, which no spline has, continue the
+        # next interval backward, so that interpolation gives that time its value.
+        time, value = baseline.tied_times[0], np.interp(baseline.first_value, old_values, new_values)
+        index = int(np.searchsorted(_KNOT_VALUES, value + 1e-3).clip(1, len(knots) - 1))
+        slope = (knots[index] - time) / (_KNOT_VALUES[index] - value)
+        knots[:index] = time + slope * (_KNOT_VALUES[:index] - value)
+    return _limit_degree(Baseline(_round_knots(knots), degree, baseline.tied_times))
+
+
+def _limit_degree(baseline: Baseline) -> Baseline:
+    """A polynomial on n times has at most the degree n - 1, and the first tied time may have no records."""
+    if (count := len(baseline.tied_times or ())) < 2:
+        return baseline
+    return replace(baseline, degree=min(baseline.degree, count - 2))
 
 
 def convert_equations(
@@ -84,15 +174,17 @@ def convert_equations(
     """Replace the sums over the time terms by those of the likelihood in the baseline's directions."""
     degree, size = baseline.degree, len(equations.scores)
     indices, directions = [0, *time_indices[:degree]], _build_directions(baseline, time_quantiles)
-    # Gauss-Legendre quadrature gives the exact mean over 0 to each midpoint of a product of two directions.
-    nodes, node_weights = legendre.leggauss(degree + 1)
-    terms = _evaluate_terms(_MIDPOINTS, degree)
-    node_values = _evaluate_terms(np.outer(_MIDPOINTS, (nodes + 1) / 2), degree) @ directions.T
+    # The axes are the value of u and the direction. A record's fitted value, and so its weight, grows with u.
+    tied_values = _move_to_ties(baseline, _FINE_MIDPOINTS)
+    terms, roots = _evaluate_terms(baseline, tied_values), np.sqrt(tied_values)[:, None]
+    direction_values = terms @ directions.T
     # The rows express each direction, and its mean, in the site's terms.
     values: Array = np.eye(size)
     means = values.copy()
     values[np.ix_(indices, indices)] = directions
-    means[np.ix_(indices, indices)] = np.linalg.lstsq(terms, node_weights / 2 @ node_values)[0].T
+    means[np.ix_(indices, indices)] = np.linalg.lstsq(
+        roots * terms, roots * _average_from_zero(direction_values, tied_values)
+    )[0].T
     differences: Array = np.subtract(values, means)
     scores = values @ equations.scores + differences @ equations.information[0]
     score_variances = _propagate_variances(values, equations.score_variances)
@@ -103,16 +195,18 @@ def convert_equations(
     # Among the time terms, the information is the mean of the product, and not the product of the means.
     first, second = np.triu_indices(len(indices))
     rows, columns, is_inner = np.take(indices, first), np.take(indices, second), first > 0
-    mean_products = node_weights / 2 @ (node_values[:, :, first] * node_values[:, :, second])
+    mean_products = _average_from_zero(direction_values[:, first] * direction_values[:, second], tied_values)
     products = terms[:, first] * terms[:, second]
-    weights = np.asarray(np.linalg.lstsq(products, mean_products[:, is_inner], 1e-9)[0].T, np.float64)
+    weights = np.asarray(
+        np.linalg.lstsq(roots * products, roots * mean_products[:, is_inner], 1e-9)[0].T, np.float64
+    )
     for matrix, entries in (
         (information, weights @ equations.information[rows, columns]),
         (variances, _propagate_variances(weights, equations.information_variances[rows, columns])),
     ):
         matrix[rows[is_inner], columns[is_inner]] = matrix[columns[is_inner], rows[is_inner]] = entries
     scales = equations.scales.copy()
-    scales[indices] = scales[0]
+    scales[time_indices], scales[indices] = 0, scales[0]
     return equations._replace(
         scores=scores,
         score_variances=score_variances,
@@ -122,17 +216,32 @@ def convert_equations(
     )
 
 
+def _move_to_ties(baseline: Baseline, cumulative_hazards: Array) -> Array:
+    """Replace each value that lies in the interval of a tied time by the end of that interval."""
+    ends = np.append(np.interp(baseline.tied_times or (), baseline.knots, _KNOT_VALUES), 0.0)
+    return np.maximum(ends[np.searchsorted(ends[:-1], cumulative_hazards)], cumulative_hazards)
+
+
+def _average_from_zero(values: Array, ends: Array) -> Array:
+    """Return the mean of each column of `values`, whose rows are `_FINE_MIDPOINTS`, from 0 to each end."""
+    count = len(values)
+    rows = (count * ends).astype(np.intp).clip(0, count - 1)
+    sums = values.cumsum(axis=0)[rows] - (rows + 1 - count * ends)[:, None] * values[rows]
+    return np.asarray(sums / (count * ends)[:, None])
+
+
 def _build_directions(baseline: Baseline, time_quantiles: Sequence[float]) -> Array:
     """Return polynomials of u that are orthonormal over the expected events, as weights of the terms."""
-    times = np.interp(_MIDPOINTS, _KNOT_VALUES, baseline.knots)
+    times = np.interp(_FINE_MIDPOINTS, _KNOT_VALUES, baseline.knots)
     weights = np.interp(times, time_quantiles, 1 - TIME_PROBABILITIES).clip(_MIN_RISK_SHARE)
-    terms = _evaluate_terms(_MIDPOINTS, baseline.degree)
+    terms = _evaluate_terms(baseline, _move_to_ties(baseline, _FINE_MIDPOINTS))
     return np.linalg.inv(np.linalg.cholesky(terms.T * (weights / weights.sum()) @ terms))
 
 
-def _evaluate_terms(cumulative_hazards: Array, degree: int) -> Array:
+def _evaluate_terms(baseline: Baseline, cumulative_hazards: Array) -> Array:
     """Append an axis of Chebyshev polynomials, from degree 0. They have the least magnitude, and so noise."""
-    return np.asarray(chebyshev.chebvander(2 * cumulative_hazards - 1, degree), np.float64)
+    positions = (cumulative_hazards - baseline.first_value) / (1 - baseline.first_value)
+    return np.asarray(chebyshev.chebvander(2 * positions - 1, baseline.degree), np.float64)
 
 
 def _propagate_variances(weights: Array, variances: Array) -> Array:

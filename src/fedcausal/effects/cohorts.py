@@ -7,11 +7,12 @@ from functools import cache, cached_property, lru_cache
 from itertools import combinations
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.effects import wording
-from fedcausal.effects.baseline_hazard import TIME_PROBABILITIES
+from fedcausal.effects.baseline_hazard import MAX_TIED_END, TIME_PROBABILITIES
 from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.results import AbsentSite
@@ -287,7 +288,7 @@ def describe_cohort(
 ) -> ModelCohort:
     """`tables` are those that `model` was built from. With filters they differ from the cohort's own."""
     marginal = cohort.get_marginal(model.response.variable)
-    event_count = person_time = None
+    time_quantiles, event_count, person_time = _list_time_quantiles(tables, model), None, None
     if model.exposure:
         event_count, person_time = (
             mean * marginal.observed_count for mean in (marginal.outcome_mean, marginal.time_mean)
@@ -302,8 +303,18 @@ def describe_cohort(
         model.response.mean,
         event_count,
         person_time,
-        _list_time_quantiles(tables, model),
+        time_quantiles,
+        first_time=_find_first_time(tables, model, time_quantiles[-1]) if time_quantiles else msgspec.UNSET,
     )
+
+
+def _find_first_time(tables: FeatureTables, model: Model, end: float) -> float:
+    """Return the end of the site's grid cell that holds time 0, or time 1 in a long follow-up."""
+    assert model.family.exposure
+    grid = tables.get_grid(model.family.exposure.variable)
+    assert grid
+    [cell] = grid.encode_values(np.array([1.0 if end > MAX_TIED_END else 1e-9 * end]))
+    return float(f"{grid.decode_positions(np.array([cell + 1.0]))[0].clip(end / 4096, end / 16):.6g}")
 
 
 def _list_time_quantiles(tables: FeatureTables, model: Model) -> tuple[float, ...]:

@@ -23,7 +23,7 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 _CURVATURE_SHARE = 0.5
 # A covariate that acts in a step confounds through all polynomials. Those beyond a model's degree add up to
 # at most this multiple of the confounding that the upper half of its own removes.
-_OMITTED_DEGREE_RATIO = 3.0
+_OMITTED_DEGREE_RATIO = 4.0
 # The prior deviation of what one term adds to the predictor in the last step.
 _TYPICAL_STEP = 0.05
 # A squared step of this many variances is not taken for noise.
@@ -275,10 +275,11 @@ def _extrapolate_polynomials(
         mean_shifts = np.einsum("cki,ci->k", loadings, coefficients[:, upper])
         variances = np.einsum("cki,cij,ckj->k", loadings, steps.covariances[:, upper][:, :, upper], loadings)
         # A smooth confounder can act through low degrees, but not through the upper half of all.
-        corrections += mean_shifts * (max(own_degrees.values()) == CURVE_BASIS_SIZE)
+        corrected_ratio = float(max(own_degrees.values()) == CURVE_BASIS_SIZE)
+        corrections += corrected_ratio * mean_shifts
         # The error of the coefficients adds `variances` to the square, and confounds nothing.
-        bounds += np.sqrt(np.maximum(mean_shifts**2 - variances, 0.0))
-    return corrections, _OMITTED_DEGREE_RATIO * bounds
+        bounds += (_OMITTED_DEGREE_RATIO - corrected_ratio) * np.sqrt(np.maximum(mean_shifts**2 - variances, 0.0))
+    return corrections, bounds
 
 
 def is_exposure_determined(solution: Solution) -> bool:

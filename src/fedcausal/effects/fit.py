@@ -12,9 +12,10 @@ from msgspec.structs import replace
 
 from fedcausal.effects import equations
 from fedcausal.effects.baseline_hazard import (
-    build_constant_baseline,
+    build_first_baseline,
     choose_degree,
     convert_equations,
+    tie_whole_times,
     update_baseline,
 )
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
@@ -24,6 +25,7 @@ from fedcausal.effects.outcome_shares import estimate_outcome_shares
 from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
+from fedcausal.effects.tied_times import has_whole_times, raise_first_hazards
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.family_queries import FamilyQuery, Levels
@@ -49,7 +51,9 @@ _MIN_FURTHER_Z_SCORE = 2.0
 def start_fit(plan: FitPlan) -> Fit:
     starts = ((0.0,) * plan.family.size,) * len(plan.cohorts)
     baselines = tuple(
-        build_constant_baseline(item.time_quantiles[-1]) for item in plan.cohorts if item.time_quantiles
+        build_first_baseline(item.time_quantiles[-1], item.first_time)
+        for item in plan.cohorts
+        if item.time_quantiles
     )
     return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts, baselines=baselines),))
 
@@ -143,6 +147,12 @@ def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> floa
 
 
 def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int, CohortSums]) -> FitRound:
+    baselines, raised_baselines = rounds[-1].baselines, None
+    if baselines and baselines[0].has_probes:
+        if has_whole_times(plan, list(items.values())):
+            baselines = tuple(map(tie_whole_times, baselines))
+            items = {index: item._replace(baseline=baselines[index]) for index, item in items.items()}
+        raised_baselines = raise_first_hazards(plan, baselines, items)
     solution = _solve_round(plan, list(items.values()))
     pooled, starts = solution.pooled, np.array(rounds[-1].coefficients)
     # Noise in a starting point costs as much as a missed step, and steep coefficients raise the next noise.
@@ -164,7 +174,7 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
         step /= max(1.0, size / _MAX_STEP, _measure_largest_change(plan, step) / (1.5 * _MAX_STEP))
         is_significant = np.mean(pooled.means[is_main] ** 2 / pooled.variances[is_main]) > _MAX_NOISE_RATIO
         limit = _MAX_SIGNIFICANT_STEP if is_significant else _MAX_FINAL_STEP
-        is_converged = size < limit and not is_partial
+        is_converged = size < limit and not is_partial and not raised_baselines
     starts += step
     is_last = bool(is_converged) or len(rounds) == MAX_CHEAP_ROUND_COUNT
     if is_last:
@@ -173,12 +183,12 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
         shares = between_variances / np.maximum(between_variances + variances, 1e-300)
         offsets = shares * (solution.steps.steps - pooled.means) * solution.steps.is_free
         starts[list(items)] += offsets if is_linear else offsets.clip(-_MAX_LOCAL_OFFSET, _MAX_LOCAL_OFFSET)
-    baselines = rounds[-1].baselines
     if time_indices := plan.family.time_term_indices:
         degree = choose_degree(
-            baselines[0].degree, pooled.means[time_indices], pooled.variances[time_indices]
+            max(item.degree for item in baselines), pooled.means[time_indices], pooled.variances[time_indices]
         )
-        baselines = tuple(
+        # The polynomials' step would spread an excess of events at the first time over the early follow-up.
+        baselines = raised_baselines or tuple(
             update_baseline(baseline, cohort.time_quantiles, start[time_indices], degree)
             for baseline, cohort, start in zip(baselines, plan.cohorts, starts, strict=True)
         )

@@ -16,9 +16,9 @@ from fedcausal.protocol.family_queries import Family, Levels, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
-FIT_CODE_VERSION = 4
+FIT_CODE_VERSION = 5
 # The test code version of the first release with each fit code version.
-_FIRST_TEST_CODE_VERSIONS = {1: 8, 2: 9, 3: 10, 4: 11}
+_FIRST_TEST_CODE_VERSIONS = {1: 8, 2: 9, 3: 10, 4: 11, 5: 12}
 # A fit goes without the sites that cannot take part, if they are at most this share of its sites.
 MAX_ABSENT_SITE_SHARE = 0.2
 # Each round is one query to each cohort.
@@ -93,6 +93,8 @@ class ModelCohort(msgspec.Struct, frozen=True):
     filters: tuple[Levels, ...] | msgspec.UnsetType = msgspec.UNSET
     # The most that suppressed levels without a filter can change each contrast. Unset if there are none.
     merged_biases: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    # With `time_quantiles`: the follow-up times up to this one count as tied. Unset before code version 5.
+    first_time: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,0 +1,67 @@
+"""Finds tied follow-up times, from the probes in a fit's first round. No marginal resolves them.
+
+See journal/baseline-hazard.md.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+
+from fedcausal.effects.baseline_hazard import Baseline, raise_first_hazard
+from fedcausal.effects.equations import CohortSums
+from fedcausal.effects.fit_records import FitPlan
+
+_MIN_Z_SCORE = 4.0
+# Of the wave over the records before the horizon. It is near 1 for whole numbers, and near 0 otherwise.
+_MIN_WAVE_MEAN = 0.3
+# Of the events. The polynomials follow a smaller excess at the first tied time.
+_MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
+# A cohort has the share of all cohorts, unless its own differs by this many deviations of its noise.
+_MAX_POOLED_Z_SCORE = 2.0
+
+
+def has_whole_times(plan: FitPlan, items: Sequence[CohortSums]) -> bool:
+    """`items` are the answers to a round with probes."""
+    linear, *_, wave = plan.family.time_term_indices
+    sums = [item.sums for item in items if item.sums.is_pair_released[0, wave]]
+    deviation = math.hypot(*(item.information_deviations[0, wave] for item in sums))
+    # The linear term is 1 at the horizon, and at least -1.
+    fitted_sum = sum(item.information[0, 0] - item.information[0, linear] for item in sums) / 2
+    wave_sum = sum(item.information[0, wave] for item in sums)
+    return bool(wave_sum > max(_MIN_Z_SCORE * deviation, _MIN_WAVE_MEAN * fitted_sum))
+
+
+def raise_first_hazards(
+    plan: FitPlan, baselines: Sequence[Baseline], items: Mapping[int, CohortSums]
+) -> tuple[Baseline, ...] | None:
+    """Return the baselines with each cohort's excess of events at its first time, or None without any.
+
+    `items` are the answers to a round with probes, by the cohort's index.
+    """
+    indicator = plan.family.time_term_indices[-2]
+    excesses, totals, variances = (
+        np.zeros(len(baselines)),
+        np.ones(len(baselines)),
+        np.full(len(baselines), np.inf),
+    )
+    for index, (cohort, sums, *_) in items.items():
+        if sums.is_released[indicator]:
+            excesses[index], variances[index] = sums.scores[indicator], sums.score_deviations[indicator] ** 2
+            totals[index] = max(sums.scores[0] + sums.information[0, 0], cohort.scales[0] ** 2 / 4)
+    if not np.isfinite(variances).any():
+        return None
+    shares, deviations = excesses / totals, np.sqrt(variances) / totals
+    weights = deviations**-2.0
+    pooled_share = weights @ shares / weights.sum()
+    pooled_share *= pooled_share * math.sqrt(weights.sum()) > _MIN_Z_SCORE
+    is_own = (
+        np.abs(shares - pooled_share) > (_MAX_POOLED_Z_SCORE if pooled_share else _MIN_Z_SCORE) * deviations
+    )
+    shares = np.where(is_own, shares, pooled_share).clip(0, _MAX_FIRST_SHARE)
+    if shares.max() < _MIN_FIRST_SHARE:
+        return None
+    # All records are at risk at the first time, and the other events come from this share of the follow-up.
+    followed_shares = [np.mean(item.time_quantiles) / item.time_quantiles[-1] for item in plan.cohorts]
+    first_values = shares / (shares + (1 - shares) / np.maximum(followed_shares, 0.01))
+    return tuple(map(raise_first_hazard, baselines, first_values.tolist()))
