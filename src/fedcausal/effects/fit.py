@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from fedcausal.effects import equations
 from fedcausal.effects.baseline_hazard import (
@@ -25,6 +26,7 @@ from fedcausal.effects.outcome_shares import estimate_outcome_shares
 from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
+from fedcausal.effects.separation import bound_coefficient_growth
 from fedcausal.effects.tied_times import has_whole_times, raise_first_hazards
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
@@ -205,11 +207,13 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
 
 def _measure_largest_change(plan: FitPlan, step: Array) -> float:
     """Return the largest step of an indicator. A rare one hardly counts in the predictor's mean square."""
-    is_indicator = [
-        all(isinstance(item, Levels) and set(item.values) == {0, 1} for item in term)
-        for term in plan.family.terms
-    ]
-    return float(np.abs(step[1:] * is_indicator).max(initial=0.0))
+    return float(np.abs(step[1:] * _find_indicators(plan)).max(initial=0.0))
+
+
+def _find_indicators(plan: FitPlan) -> NDArray[np.bool_]:
+    """Return whether each term has only the values 0 and 1."""
+    terms = plan.family.terms
+    return np.array([all(isinstance(i, Levels) and set(i.values) == {0, 1} for i in term) for term in terms])
 
 
 def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: Sequence[int]) -> FitResult:
@@ -217,7 +221,8 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
         return FitResult(refusal="no site released the sums of the last round")
     solution = _solve_round(plan, items)
     step = equations.measure_remaining_step(solution)
-    if is_ratio(plan.estimand.measure) and step > MAX_REMAINING_STEP:
+    growth = bound_coefficient_growth(items, ~_find_indicators(plan)) if plan.family.link == "logit" else None
+    if is_ratio(plan.estimand.measure) and step > MAX_REMAINING_STEP and not growth:
         return FitResult(
             refusal=f"the fit did not converge: its last step changes the linear predictor by {step:.2g}"
         )
@@ -233,6 +238,6 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
         )
     estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
     outcome_shares = estimate_outcome_shares(plan, items, solution)
-    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares)):
+    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares, growth or 1.0)):
         return FitResult(effects, cut_estimates=list_cut_estimates(plan, estimates) if plan.is_cut else ())
     return FitResult(refusal="no site released the sums of the exposure")

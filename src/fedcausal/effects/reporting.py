@@ -68,10 +68,12 @@ def build_effects(
     absent_sites: Sequence[AbsentSite],
     source: EffectSource,
     outcome_shares: Sequence[float] = (),
+    max_growth: float = 1.0,
 ) -> Iterator[Effect]:
     """Yield the contrasts that some cohort estimates. `absent_sites` are those without any of `estimates`.
 
     `outcome_shares` has the outcome's share in each contrast's records. The default is the estimand's.
+    `max_growth` is the result of `bound_coefficient_growth`.
     """
     question, names = estimand.question, sorted({item.cohort.site for item in estimates})
     by_site: dict[str, list[CohortEstimate]] = {name: [] for name in names}
@@ -85,6 +87,8 @@ def build_effects(
             continue
         if is_ratio(estimand.measure) and contrast.size == 1:
             intervals = _allow_for_small_cell(intervals, estimates, index, estimand.outcome_share)
+        if max_growth > 1:
+            intervals = _allow_for_growth(intervals, max_growth)
         rows = [
             _build_site_row(
                 estimand.measure,
@@ -115,6 +119,21 @@ def build_effects(
         yield complete_effect(
             effect, outcome_shares[index] if outcome_shares else estimand.outcome_share, notes
         )
+
+
+def _allow_for_growth(intervals: Intervals, max_growth: float) -> Intervals:
+    """Extend a positive upper bound and a negative lower one. `max_growth` can be infinite."""
+
+    def extend_bounds(bounds: Array) -> Array:
+        sizes, signs = np.abs(bounds), np.sign(bounds)
+        grown = np.maximum(sizes, max_growth * np.minimum(sizes, sizes[..., :1]).clip(1e-300))
+        return np.asarray(signs * np.where(signs * [0, -1, 1] > 0, grown, sizes))
+
+    return intervals._replace(
+        sites=extend_bounds(intervals.sites),
+        combined=extend_bounds(intervals.combined),
+        prediction=None if intervals.prediction is None else extend_bounds(intervals.prediction),
+    )
 
 
 def _allow_for_small_cell(
