@@ -126,7 +126,7 @@ def build_table(frame: pd.DataFrame) -> MemoryTable:
 def fit_cox_model(pooled: pd.DataFrame, exposure: str) -> float:
     """Return the log hazard ratio of `death`."""
     days, groups = pooled.death_days.to_numpy(int), pooled[exposure].to_numpy(int)
-    events, exits = np.zeros((2, 2, HORIZON + 1))
+    events, exits = np.zeros((2, 2, days.max() + 1))
     np.add.at(events, (groups, days), pooled.death)
     np.add.at(exits, (groups, days), 1)
     at_risk = exits[:, ::-1].cumsum(axis=1)[:, ::-1]

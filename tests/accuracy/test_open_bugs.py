@@ -1,10 +1,7 @@
 """Open bugs of the method. Each has a file in journal/bugs/."""
 
-import numpy as np
-
 from testbed.accuracy_cases import add_noise, hide_values
 from testbed.accuracy_harness import Case, find_errors, search_case
-from testbed.moment_studies import Study
 from tests.support.open_bugs import check_promise, mark_open_bug
 
 
@@ -29,17 +26,3 @@ def test_shared_interaction_of_three_variables_gives_no_false_edge():
         return {"a": a, "b": b, "c": c} | {name: add_noise(rng, a + b + c + a * b * c) for name in "xy"}
 
     check_no_false_edge(Case(generate_columns, "a>x b>x c>x a>y b>y c>y"))
-
-
-@mark_open_bug("a moment test's interval omits the variance between sites")
-def test_moment_interval_covers_the_mean_of_differing_site_effects():
-    def is_mean_covered(seed):
-        rng, sites = np.random.default_rng(seed), []
-        for correlation in rng.normal(0.3, 0.1, 6):
-            x, noise = rng.normal(size=(2, 20_000))
-            sites.append({"x": x, "y": correlation * x + np.sqrt(1 - correlation**2) * noise})
-        summary = Study(sites, noise_seed=seed).summarize_test("x", "y")
-        return summary.effect_lower <= 0.3 <= summary.effect_upper
-
-    covered_count = sum(map(is_mean_covered, range(20)))
-    check_promise(covered_count >= 16, f"{covered_count} of 20 intervals cover the mean correlation 0.3")

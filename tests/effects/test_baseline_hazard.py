@@ -3,10 +3,12 @@
 import math
 
 import numpy as np
+import pandas as pd
 import pytest
 import statsmodels.api as sm
 
 from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generate_study, get_design
+from benchmarks.hidden_records import fit_cox_model
 from fedcausal.effects import equations
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
@@ -37,8 +39,38 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
     fit = run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
     check_estimate(fit.result.effects[0], math.log(0.75), max_error=0.05, max_margin=0.15)
     assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
+    assert len(fit.rounds[-1].baselines[0].tied_times) == 1
     assert (stored := decode_fit(encode_fit(fit))) == fit
     assert not check_fits([encode_fit(stored)], study.roster, study.sites, ()).problems
+
+
+# By name: the horizon, the share of the untreated with an event at the first time, and that time.
+TIED_TIMES = {
+    "events on day 0": (365, 0.04, 0),
+    "events on day 1": (365, 0.04, 1),
+    "whole years": (5, 0, 0),
+    "whole months": (12, 0, 0),
+    "whole months from 0": (24, 0.03, 0),
+}
+
+
+@pytest.mark.parametrize("name", TIED_TIMES)
+def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
+    (horizon, first_share, first_time), frames = TIED_TIMES[name], []
+
+    def draw_columns(rng):
+        drug = draw_binary(rng, -0.8)
+        times = np.ceil(rng.exponential(8 * horizon / 1.6**drug))
+        times[rng.random(ROW_COUNT) < first_share * 1.6**drug] = first_time
+        ends = np.ceil(rng.uniform(0.1, np.where(drug, 0.8, 2)) * horizon).clip(0, horizon)
+        columns = {"drug": drug, "death": times <= ends, "death_days": np.minimum(times, ends)}
+        frames.append(pd.DataFrame(columns))
+        return columns
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", horizon)])
+    fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
+    check_estimate(fit.result.effects[0], fit_cox_model(pd.concat(frames), "drug"), 0.04, 0.07)
+    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
 
 
 @pytest.mark.parametrize(("treated_share", "effect"), [(0.05, -1.1), (0.05, 1.1), (0.9, 1.1)])

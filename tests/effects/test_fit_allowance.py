@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generate_study
 from fedcausal.coordinator.fits.budgets import compute_fit_budget
+from fedcausal.coordinator.fits.replay import PaidQueries
 from fedcausal.coordinator.sites.ledgers import RequestedCharge
 from fedcausal.coordinator.state.records import FitRecord
 from fedcausal.effects.fit import advance_fit, run_fit, start_fit
@@ -14,6 +15,8 @@ from fedcausal.effects.fit_messages import describe_fit
 from fedcausal.effects.fit_records import FitBudget, FitResult
 from fedcausal.effects.planning import plan_fits, prepare_fits
 from fedcausal.effects.results import EffectRefusedError
+from fedcausal.privacy.reservations import Charge
+from fedcausal.protocol.queries import compute_query_id
 from fedcausal.site.publication.authorization import Request
 from tests.support.simulated_sites import get_refusal_reason, release_offer, start_site
 
@@ -122,14 +125,24 @@ def test_repeated_request_for_a_larger_unfinished_fit_needs_no_further_allowance
     assert prepare_fits(consortium, [QUESTION], budgets, stored, 0.7) == stored[1:]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a site that now answers changes the later queries"
-)
-def test_lost_fit_in_which_a_site_missed_one_round_is_repeated_with_paid_queries():
+def list_round_charges(fit, round_index, site):
+    keys = [key for key in fit.rounds[round_index].list_keys(fit.plan) if key.site == site]
+    charges = (Charge(0, key.cohort_id, compute_query_id(key.query), "fit", ALLOWANCE) for key in keys)
+    return [RequestedCharge(charge, fit.plan.fit_id) for charge in charges]
+
+
+@pytest.mark.parametrize("is_late_answer_charged", [False, True])
+def test_ledgers_show_the_site_that_a_round_of_a_lost_fit_lacked(is_late_answer_charged):
     source, plan = get_consortium().source, plan_fit(0.6, build_budgets())
-    lost = start_fit(plan)
-    lost = advance_fit(lost, [None, *source.get_answers(lost.rounds[0].list_keys(plan)[1:])])
-    budgets = build_budgets(FitBudget(ALLOWANCE, ALLOWANCE.scale_by(0.4), paid_shares={plan.fit_id: 0.6}))
-    budgets["site_00"] = replace(budgets["site_00"], paid_shares={plan.fit_id: 0.6 * 0.94})
-    repeat = run_fit(plan_fit(0.6, budgets), source)
-    assert repeat.rounds[1].list_keys(repeat.plan)[-1] == lost.rounds[1].list_keys(plan)[-1]
+    first = start_fit(plan)
+    answers = source.get_answers(first.rounds[0].list_keys(plan))
+    lost = advance_fit(first, [*answers[:-1], None])
+    ledgers = {site: list_round_charges(lost, 0, site) for site in plan.site_names}
+    assert PaidQueries(first, ledgers).list_absent_sets() == []
+
+    ledgers["site_04"] *= is_late_answer_charged
+    for site in plan.site_names[:-1]:
+        ledgers[site] += list_round_charges(lost, 1, site)
+    paid = PaidQueries(first, ledgers)
+    assert paid.list_absent_sets()[is_late_answer_charged] == {"site_04"}
+    assert paid.has_round(lost.rounds[1]) and not paid.has_round(advance_fit(first, answers).rounds[1])

@@ -4,13 +4,17 @@ import math
 from functools import cache
 
 import numpy as np
+import pandas as pd
 import pytest
+import statsmodels.formula.api as smf
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.fit import run_fit
-from fedcausal.effects.results import EffectQuestion
+from fedcausal.effects.planning import prepare_fits
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError
+from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.protocol.dictionary import Subgroup, Tier
 from tests.support.effect_studies import create_study
 
@@ -144,9 +148,6 @@ def test_regression_of_the_search_allows_for_the_suppressed_level_of_an_ordinal_
     assert_covers(effect, 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a free trend has no allowance for the exposure's rare levels"
-)
 def test_free_trend_allows_for_the_suppressed_level_of_an_ordinal_exposure():
     def draw_severities(rng):
         severity = rng.choice(4, ROW_COUNT, p=[0.7, 0.25, 0.0472, 0.0028])
@@ -154,6 +155,33 @@ def test_free_trend_allows_for_the_suppressed_level_of_an_ordinal_exposure():
 
     study = create_study(draw_severities, discrete_type="ordinal", site_count=8)
     assert_covers(study.estimate_effects("severity", "days")[-1], 0.0526)
+
+
+@pytest.mark.parametrize("is_tail_high", [False, True])
+def test_free_odds_ratio_and_correlation_allow_for_the_suppressed_level_of_an_ordinal_exposure(is_tail_high):
+    def draw_severities(rng):
+        severity = rng.choice(4, ROW_COUNT, p=[0.0028, 0.0472, 0.25, 0.7][:: -1 if is_tail_high else 1])
+        return {"severity": severity, "died": draw_binary(rng, -3.0 + 5 * (severity == 3 * is_tail_high))}
+
+    study = create_study(draw_severities, discrete_type="ordinal", site_count=8)
+    rows = pd.concat(pd.DataFrame(draw_severities(np.random.default_rng([1, site]))) for site in range(8))
+    correlation, ratio = study.estimate_effects("severity", "died")
+    assert_covers(correlation, rows.corr().died.severity)
+    assert_covers(ratio, math.exp(smf.logit("I(1 * died) ~ severity", rows).fit(disp=0).params.severity))
+    assert "rare levels of severity" in ratio.sentence
+
+
+def test_regression_of_the_search_allows_for_the_suppressed_level_of_an_ordinal_exposure():
+    def draw_severities(rng):
+        severity, age = rng.choice(4, ROW_COUNT, p=[0.4, 0.3, 0.2972, 0.0028]), rng.normal(size=ROW_COUNT)
+        days = rng.normal(0.05 * severity + 0.3 * age + 2.8 * (severity == 3))
+        return {"age": age, "severity": severity, "days": days}
+
+    tiers = [Tier(name, rank) for rank, name in enumerate(["age", "severity", "days"])]
+    study = create_study(draw_severities, discrete_type="ordinal", site_count=12, tiers=tiers)
+    [effect] = study.read_effects("severity", "days", ["age"])
+    assert effect.source == "family" and "rare levels of severity" in effect.sentence
+    assert_covers(effect, 0.05 + 2.8 * 0.0028 * 2.1 / 0.7)
 
 
 def test_site_without_the_reference_level_gets_no_estimate():
@@ -231,13 +259,34 @@ def test_noisier_fit_does_not_displace_a_narrower_free_estimate():
     assert estimator.estimate_effects(question, prefers_fit=True) == list(fit.result.effects)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stored fit is shown as its release computed it"
-)
-def test_fit_of_code_version_3_is_not_shown_as_adjusted_for_a_suppressed_level():
-    study, question = get_study(), EffectQuestion("drug", "bleed", ("age", "haemophilia"))
-    [plan] = study.plan_fits("drug", "bleed", question.given)
+def run_version_3_fit(study, question):
+    [plan] = study.plan_fits(question.exposure, question.outcome, question.given)
     plan = replace(plan, code_version=3, cohorts=tuple(replace(item, filters=UNSET) for item in plan.cohorts))
-    fitted = EffectEstimator(study.roster, study.sites, fits=[run_fit(plan, study.sites)]).fitted
-    for effect in fitted.list_effects(question):
-        assert_covers(effect, 1)
+    return run_fit(plan, study.sites)
+
+
+@pytest.mark.parametrize("covariate", ["haemophilia", "diagnosis"])
+def test_fit_of_code_version_3_is_not_shown_as_adjusted_for_a_suppressed_level(covariate):
+    study, question = get_study(), EffectQuestion("drug", "bleed", ("age", covariate))
+    fits = [run_version_3_fit(study, question)]
+    assert fits[0].result.effects[0].combined.lower > 1.1
+    assert FittedEffects(fits, study.roster, ()).list_effects(question) == []
+    estimator = EffectEstimator(study.roster, study.sites, fits=fits)
+    with pytest.raises(EffectRefusedError, match=f"0.10.0 or earlier.*rare levels of {covariate}"):
+        estimator.estimate_effects(question)
+    [replacement] = prepare_fits(estimator.consortium, [question], study.budgets, estimator.fits)
+    assert replacement.result is None
+
+
+@pytest.mark.parametrize(("discrete_type", "is_proven_by_plan"), [("categorical", True), ("ordinal", False)])
+def test_fit_of_code_version_3_without_a_suppressed_level_is_shown(discrete_type, is_proven_by_plan):
+    def draw_wards(rng):
+        ward, stage = rng.choice(3, (2, ROW_COUNT))
+        return {"stage": stage, "ward": ward, "male": draw_binary(rng, 0), "bleed": draw_binary(rng, -2)}
+
+    study = create_study(draw_wards, discrete_type=discrete_type)
+    question = EffectQuestion("stage", "bleed", ("male", "ward"))
+    fit = run_version_3_fit(study, question)
+    effects = EffectEstimator(study.roster, study.sites, fits=[fit]).estimate_effects(question)
+    assert effects == list(fit.result.effects)
+    assert FittedEffects([fit], study.roster, ()).list_effects(question) == effects * is_proven_by_plan

@@ -41,7 +41,7 @@ class EffectEstimator:
         fits: Sequence[Fit] = (),
     ) -> None:
         self.consortium = Consortium(roster, source, withheld_sites)
-        self.fitted = FittedEffects(fits, roster, withheld_sites)
+        self.fitted = FittedEffects(fits, roster, withheld_sites, self.consortium)
         self.fits = self.fitted.fits
         self.families = FamilyEstimator(self.consortium, cast(PlanSource, source))
         self.moments = MomentEstimator(self.consortium)
@@ -101,7 +101,7 @@ class EffectEstimator:
             return effects
         if not (obstacle := _describe_obstacle(scope)):
             raise EffectRefusedError(wording.describe_too_few_records(question.names))
-        if failure:
+        if failure := failure or self.fitted.omissions.get(question, ""):
             raise EffectRefusedError(failure)
         subject = "no stored regression"
         if not self.consortium.has_plan:

@@ -147,7 +147,7 @@ def _extend_bounds(
 ) -> tuple[float, float, float]:
     """Add the mean of what small cells have added to the bounds of `cuts`, and return odds ratios."""
     margins = np.array([_measure_margins(cut) for cut in cuts if cut])
-    extensions = margins - margins.min(axis=1, keepdims=True)
+    extensions = margins - np.nan_to_num(margins.min(axis=1, keepdims=True), posinf=0.0)
     below, above = np.average(extensions, axis=0, weights=weights[[cut is not None for cut in cuts]])
     return convert_bounds("odds_ratio", bounds + np.array([0.0, -below, above]))
 

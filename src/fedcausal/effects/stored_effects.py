@@ -5,17 +5,35 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from fedcausal.effects import wording
+from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.fit_records import Fit, select_fits
+from fedcausal.effects.outdated_fits import list_merged_regressors
 from fedcausal.effects.proportional_odds import combine_cuts
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion
 from fedcausal.protocol.roster import Roster
 
 
 class FittedEffects:
-    """The stored fits that apply to a roster. Their effects need no answer."""
+    """The stored fits that apply to a roster, except those that `list_merged_regressors` shows to be biased.
 
-    def __init__(self, fits: Sequence[Fit], roster: Roster, withheld_sites: Collection[str]) -> None:
-        self.fits = [fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)]
+    Their effects need no answer. `consortium` is that of `roster`, if this release can read its marginals.
+    """
+
+    def __init__(
+        self,
+        fits: Sequence[Fit],
+        roster: Roster,
+        withheld_sites: Collection[str],
+        consortium: Consortium | None = None,
+    ) -> None:
+        self.fits: list[Fit] = []
+        # By question: why its stored fit is not shown.
+        self.omissions: dict[EffectQuestion, str] = {}
+        for fit in (fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)):
+            if names := list_merged_regressors(fit.plan, roster.dictionary, consortium):
+                self.omissions[fit.plan.estimand.question] = wording.describe_outdated_fit(names)
+            else:
+                self.fits.append(fit)
         self.questions = list(dict.fromkeys(fit.plan.estimand.question for fit in self.fits))
         self._site_names = [site.name for site in roster.sites]
 

@@ -114,6 +114,13 @@ def describe_merged_levels(names: Sequence[str], suggests_fit: bool = True) -> s
     )
 
 
+def describe_outdated_fit(names: Sequence[str]) -> str:
+    return (
+        f"the stored fit is from release 0.10.0 or earlier, and may have counted rare levels of "
+        f"{join_some_names(names)} as a common level; `effect --fit` on a graph of this release replaces it"
+    )
+
+
 def describe_calibration(calibrated: Interval, control_names: Sequence[str]) -> str:
     return f"Calibrated by {join_some_names(control_names)}: {format_interval(calibrated)}."
 

@@ -33,6 +33,10 @@ VERDICT_NAMES: tuple[VerdictName, ...] = get_args(VerdictName)
 
 # Beyond this z-score, `math.erfc` would soon underflow, and the asymptotic series is exact to six digits.
 _MAX_EXACT_TAIL_Z = 30.0
+# Of the mean square of the sites' effects: the least part that their mean is taken to have.
+_MIN_MEAN_SHARE = 0.1
+# Of `min_effect`. The excess survives the rounding of a summary's figures.
+_MIN_LOWER_RATIO = 1.01
 
 
 def compute_limits(thresholds: Thresholds, variable_count: int) -> Limits:
@@ -111,6 +115,22 @@ class VerdictRule:
         )
         return np.not_equal(is_dependent, shifted.verdict == Verdict.DEPENDENT)
 
+    def _widen_for_sites(
+        self, records: Records, outcomes: TestOutcomes, is_widened: NDArray[np.bool_]
+    ) -> tuple[Floats, Floats]:
+        """Return intervals that also count the variance between sites, which a moment test's error omits.
+
+        The verdict is about the sites that answered, so the lower bound stays above `min_effect`.
+        """
+        shares = records["heterogeneity"].astype(np.float64)
+        # A sign-free effect is the root mean square over the sites, and a common one is their mean.
+        mean_shares = np.where(records["component"] % 2, 1.0, np.maximum(1 - shares, _MIN_MEAN_SHARE))
+        variances = shares / mean_shares * outcomes.effect**2 / np.maximum(records["site_count"] - 1.0, 1)
+        errors = compute_errors(records)
+        extensions = parameters.INDEPENDENT_Z * (np.sqrt(errors**2 + variances * is_widened) - errors)
+        floors = np.minimum(outcomes.effect_lower, _MIN_LOWER_RATIO * self.limits.min_effect)
+        return np.maximum(outcomes.effect_lower - extensions, floors), np.minimum(outcomes.effect_upper + extensions, 1)
+
     def summarize_tests(self, batch: TestBatch, dictionary: Dictionary) -> list[TestSummary]:
         records = self.get_records(batch)
         outcomes = self.judge_records(records)
@@ -123,11 +143,12 @@ class VerdictRule:
             "site_specific": outcomes.site_specific,
         }
         log_p = list(map(_compute_log_p, compute_net_z_scores(records, self.limits.min_effect).tolist()))
-        figures = np.array(
-            [outcomes.effect, outcomes.effect_lower, outcomes.effect_upper, log_p, records["heterogeneity"]]
-        ).T.tolist()
+        keys = list_keys(batch, dictionary.names)
+        is_widened = np.array([key.method == "moment" for key in keys], bool)
+        bounds = self._widen_for_sites(records, outcomes, is_widened & (outcomes.verdict == Verdict.DEPENDENT))
+        figures = np.array([outcomes.effect, *bounds, log_p, records["heterogeneity"]]).T.tolist()
         rows = zip(
-            list_keys(batch, dictionary.names),
+            keys,
             outcomes.verdict.tolist(),
             figures,
             records["record_count"].round().tolist(),

@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import Requester
 from fedcausal.coordinator.duties import DUTY_INTERVAL, log_failure
+from fedcausal.coordinator.fits.replay import PaidQueries
 from fedcausal.coordinator.retries import RetryLimitError, RetryPolicy
 from fedcausal.coordinator.searches.collection import AnswerCollector
 from fedcausal.coordinator.services import Services
@@ -126,14 +127,31 @@ class FitSupervisor:
         keys = fit.rounds[-1].list_keys(fit.plan)
         requester = Requester("fit", fit.plan.fit_id, record.status.submitted_by)
         site_timeout = record.site_timeout or self._services.default_site_timeout
-        failures = await self._collect_answers(fit, keys, site_timeout, requester)
+        ledgers = {site: await self._services.ledgers.list_charges(site) for site in fit.plan.site_names}
+        paid = await asyncio.to_thread(PaidQueries, fit, ledgers)
+        absent_sets = await asyncio.to_thread(paid.list_absent_sets)
+        # A site that missed this round of a lost fit is not charged for it now, unless another site fails.
+        skipped_sites = absent_sets[0] if absent_sets else set()
+        asked_keys = [key for key in keys if key.site not in skipped_sites]
+        failures = await self._collect_answers(fit, asked_keys, site_timeout, requester)
+        if failures and skipped_sites:
+            skipped_keys, skipped_sites = [key for key in keys if key.site in skipped_sites], set()
+            failures += await self._collect_answers(fit, skipped_keys, site_timeout, requester)
+
+        async def compute_round(absent_sites: Collection[str]) -> Fit:
+            indices = tuple(index for index, key in enumerate(keys) if key.site not in absent_sites)
+            task = messages.AdvanceFit(record.roster_digest, record.digest, indices)
+            return decode_fit(await self._services.run_fit_task(task))
+
         while True:
             _check_quorum(failures, fit.plan.max_absent_count)
-            failed_sites = {item.name for item in failures}
-            indices = tuple(index for index, key in enumerate(keys) if key.site not in failed_sites)
-            task = messages.AdvanceFit(record.roster_digest, record.digest, indices)
+            failed_sites = {item.name for item in failures} | skipped_sites
             try:
-                return decode_fit(await self._services.run_fit_task(task))
+                for absent_sites in filter(failed_sites.issubset, absent_sets):
+                    advanced = await compute_round(absent_sites)
+                    if not advanced.result and await asyncio.to_thread(paid.has_round, advanced.rounds[-1]):
+                        return advanced
+                return await compute_round(failed_sites)
             except messages.InvalidAnswerError as error:
                 logger.warning("a fit's answer is invalid", extra={"site": error.site, "error": str(error)})
                 failures.append(ExcludedSite(error.site, "invalid_answer", str(error)))

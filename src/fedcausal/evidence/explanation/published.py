@@ -156,6 +156,8 @@ class PublishedExplainer(PairExplainer):
         published = list(dict.fromkeys(effect for group in groups for effect in group))
         if matches := [effect for effect in published if _answers_question(effect, question)]:
             return matches
+        if omission := self._fitted.omissions.get(question):
+            raise EffectRefusedError(omission)
         choices = dict.fromkeys(
             f"{effect.exposure} on {effect.outcome} "
             + (f"given {join_some_names(effect.given)}" if effect.given else "unadjusted")
