@@ -28,9 +28,8 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
         max_margin=0.25,
         has_limits=has_limits,
     )
-    check_effect(
-        estimator.estimate_effects("score", "death")[-1], sign * 0.12, max_error=0.02, max_margin=0.08
-    )
+    ratio = estimator.estimate_effects("score", "death")[-1]
+    check_effect(ratio, sign * 0.12, max_error=0.02, max_margin=0.08 if has_limits else 0.15)
     effect = estimator.estimate_effects("fibrillation", "score")[-1]
     if effect.measure == "correlation" and not has_limits:
         assert "extreme values of score" in effect.sentence

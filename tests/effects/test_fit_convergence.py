@@ -5,24 +5,26 @@ import math
 import numpy as np
 import pytest
 
-from fedcausal.effects.meta_analysis import Estimates, combine_sites
+from fedcausal.effects.fit import run_fit
+from fedcausal.effects.fit_records import encode_fit
+from fedcausal.evidence.verification.fit_checks import check_fits
 from tests.support.effect_studies import create_study
 
 
-def test_fitted_interval_covers_the_mean_of_sites_whose_units_differ():
+@pytest.mark.parametrize(("x_scale", "y_scale"), [(1, 8), (1 / 8, 1), (8, 1)])
+def test_fitted_interval_covers_the_mean_of_sites_whose_units_differ(x_scale, y_scale):
     def draw_columns(rng):
-        z, x_noise, y_noise = rng.normal(size=(3, 20_000))
+        (z, x_noise, y_noise), scale = rng.normal(size=(3, 20_000)), next(remaining_scales)
         x = 0.5 * z + x_noise
-        return {"x": x, "y": next(remaining_scales) * (0.5 * x + 0.5 * z + y_noise), "z": z}
+        return {"x": scale[0] * x, "y": scale[1] * (0.5 * x + 0.5 * z + y_noise), "z": z}
 
-    remaining_scales = iter(scales := [1] * 48 + [8] * 12)
-    (effect,) = create_study(draw_columns, site_count=len(scales)).fit_effects("x", "y", ("z",))
-    assert effect.combined.lower < 0.5 * np.mean(scales) < effect.combined.upper
-
-
-def test_sites_that_differ_only_by_chance_keep_their_precision_weights():
-    sites = Estimates(np.array([0.0, 0.25, 3.0]), np.array([0.01, 0.01, 9.0]), np.zeros(3))
-    assert combine_sites(sites).mean == pytest.approx(0.13, abs=0.01)
+    remaining_scales = iter(scales := [(1, 1)] * 48 + [(x_scale, y_scale)] * 12)
+    study = create_study(draw_columns, site_count=len(scales))
+    fit = run_fit(study.plan_fits("x", "y", ("z",))[0], study.sites)
+    [effect] = fit.result.effects
+    assert effect.combined.lower < 0.5 * np.mean([y / x for x, y in scales]) < effect.combined.upper
+    assert "has its own limits" in effect.sentence
+    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
 
 
 @pytest.mark.parametrize(("slope", "intercept"), [(30, 0), (30, -54), (10, -18), (5, -9.5)])

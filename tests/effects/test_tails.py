@@ -68,15 +68,22 @@ def test_adjusted_difference_allows_for_far_suppressed_levels():
     check_free_effect(study, "frail", "days", ["male"], expected)
 
 
-def test_slope_of_an_exposure_allows_for_far_suppressed_levels():
+@pytest.mark.parametrize("max_effective_days", [30, 4])
+def test_slope_of_an_exposure_allows_for_far_suppressed_levels(max_effective_days):
+    """The answers hardly tell a cost that levels off from one that does not, but its slope is half as large."""
+    sites = []
+
     def draw_columns(rng):
         days = np.where(
             rng.random(100_000) < 0.003, rng.integers(6, 31, 100_000), rng.binomial(4, 0.4, 100_000)
         )
-        return {"days": days, "cost": rng.normal(0.5 * days, 3)}
+        sites.append((days, cost := rng.normal(0.5 * days.clip(0, max_effective_days), 3)))
+        return {"days": days, "cost": cost}
 
     study = create_study(draw_columns, discrete_type="ordinal")
-    check_effect(study.estimate_effects("days", "cost")[-1], 0.5, max_error=0.06, max_margin=0.2)
+    free, pooled_slope = study.estimate_effects("days", "cost")[-1], np.polyfit(*np.hstack(sites), 1)[0]
+    assert free.combined.lower < pooled_slope < free.combined.upper
+    check_effect(free, 0.5, max_error=0.06, max_margin=0.6)
     check_estimate(study.fit_effects("days", "cost")[0], 0.5, max_error=0.02, max_margin=0.04)
 
 

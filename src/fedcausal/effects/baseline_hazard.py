@@ -110,7 +110,7 @@ def tie_whole_times(baseline: Baseline) -> Baseline:
 
 def raise_first_hazard(baseline: Baseline, first_value: float) -> Baseline:
     """Return the constant `baseline` with about this cumulative hazard at its first tied time."""
-    is_first = _FINE_MIDPOINTS < max(baseline.first_value, _FINE_MIDPOINTS[1])
+    is_first = max(baseline.first_value, _FINE_MIDPOINTS[1]) > _FINE_MIDPOINTS
     ratio = first_value / (1 - first_value) * (~is_first).sum() / is_first.sum()
     return _scale_hazard(baseline, np.where(is_first, max(ratio, 1.0), 1.0), baseline.degree)
 

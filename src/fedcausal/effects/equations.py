@@ -278,7 +278,9 @@ def _extrapolate_polynomials(
         corrected_ratio = float(max(own_degrees.values()) == CURVE_BASIS_SIZE)
         corrections += corrected_ratio * mean_shifts
         # The error of the coefficients adds `variances` to the square, and confounds nothing.
-        bounds += (_OMITTED_DEGREE_RATIO - corrected_ratio) * np.sqrt(np.maximum(mean_shifts**2 - variances, 0.0))
+        bounds += (_OMITTED_DEGREE_RATIO - corrected_ratio) * np.sqrt(
+            np.maximum(mean_shifts**2 - variances, 0.0)
+        )
     return corrections, bounds
 
 

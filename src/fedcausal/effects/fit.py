@@ -238,6 +238,8 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
         )
     estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
     outcome_shares = estimate_outcome_shares(plan, items, solution)
-    if effects := tuple(build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares, growth or 1.0)):
+    if effects := tuple(
+        build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares, growth or 1.0)
+    ):
         return FitResult(effects, cut_estimates=list_cut_estimates(plan, estimates) if plan.is_cut else ())
     return FitResult(refusal="no site released the sums of the exposure")

@@ -12,7 +12,7 @@ from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.family_queries import Family, Levels, build_family_query
+from fedcausal.protocol.family_queries import Family, Feature, Levels, Spline, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
@@ -95,6 +95,8 @@ class ModelCohort(msgspec.Struct, frozen=True):
     merged_biases: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
     # With `time_quantiles`: the follow-up times up to this one count as tied. Unset before code version 5.
     first_time: float | msgspec.UnsetType = msgspec.UNSET
+    # The arguments of `replace_lines`. Unset if the family's own limits suit the cohort.
+    lines: tuple[Spline, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -187,7 +189,13 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
                 cohort.site,
                 cohort.cohort_id,
                 build_family_query(
-                    [replace(own, coefficients=start, filters=cohort.filters or own.filters)],
+                    [
+                        replace(
+                            replace_lines(own, cohort.lines or ()),
+                            coefficients=start,
+                            filters=cohort.filters or own.filters,
+                        )
+                    ],
                     "fit",
                     price.scale_by(self.share),
                 ),
@@ -244,6 +252,13 @@ class Fit(msgspec.Struct, frozen=True):
     def iterate_answered_keys(self) -> Iterator[AnswerKey]:
         for fit_round in self.rounds:
             yield from fit_round.list_answered_keys(self.plan)
+
+
+def replace_lines(family: Family, lines: Sequence[Spline]) -> Family:
+    """Replace each feature of an exposure or outcome that has one of `lines`."""
+    by_name: dict[str, Feature] = {line.variable: line for line in lines}
+    terms = tuple(tuple(by_name.get(item.variable, item) for item in term) for term in family.terms)
+    return replace(family, response=by_name.get(family.response.variable, family.response), terms=terms)
 
 
 def compute_max_absent_count(site_count: int) -> int:

@@ -10,10 +10,6 @@ from numpy.typing import NDArray
 NORMAL_QUANTILE = 1.959964
 _MIN_PREDICTION_SITE_COUNT = 3
 _MAX_ITERATION_COUNT = 100
-# The weights count this multiple of the part of the variance between sites that chance cannot explain.
-_CERTAIN_VARIANCE_WEIGHT = 30.0
-# The normal quantile of 0.999.
-_CERTAIN_Z_SCORE = 3.09
 
 Array = NDArray[np.float64]
 
@@ -94,23 +90,12 @@ def pool_cohorts(
 def combine_sites(
     sites: Estimates, between_variance: float | None = None, predicted_variances: Array | None = None
 ) -> Combination:
-    """Paule-Mandel weights with the Hartung-Knapp interval, never narrower than the normal one.
-
-    Sites that clearly differ get nearly equal weights. Their variances can follow their effects, as with
-    different units, and precision weights would then estimate another mean.
-    """
+    """Paule-Mandel weights with the Hartung-Knapp interval, never narrower than the normal one."""
     values, variances, biases = sites
     count = len(values)
     if between_variance is None:
         between_variance = estimate_between_variance(values, variances)
-    floor = between_variance
-    if between_variance:
-        # Wilson and Hilferty's quantile of Cochran's Q, over its degrees of freedom.
-        spread = 2 / (9 * (count - 1))
-        ratio = (1 - spread + _CERTAIN_Z_SCORE * math.sqrt(spread)) ** 3
-        certain_variance = estimate_between_variance(values / math.sqrt(ratio), variances, between_variance)
-        floor += _CERTAIN_VARIANCE_WEIGHT * certain_variance
-    weights = 1 / ((variances if predicted_variances is None else predicted_variances) + floor)
+    weights = 1 / ((variances if predicted_variances is None else predicted_variances) + between_variance)
     weights, totals = weights / weights.sum(), variances + between_variance
     mean, bias, variance = (
         float(weights @ values),

@@ -239,6 +239,15 @@ def list_level_filters(scope: Scope, response: Response, cohort: ReleasedCohort)
     ]
 
 
+def list_own_lines(
+    cohort: ReleasedCohort, measure: Measure, family: Family, exposure: Exposure
+) -> tuple[Spline, ...]:
+    """Return the cohort's own lines of a continuous exposure, and of the outcome of a difference."""
+    features = (*exposure.features, *[family.response] * (measure == "slope"))
+    lines = (terms.build_own_line(cohort, item) for item in features if isinstance(item, Spline))
+    return tuple(filter(None, lines))
+
+
 def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> Model:
     """Return the model with all of its terms, which can exceed the limit of a query.
 
@@ -282,6 +291,8 @@ def build_model(scope: Scope, response: Response, covariates: Sequence[str]) -> 
     )
     lines = [item for item in (response.family.response, *exposure.features) if isinstance(item, Spline)]
     notes = [wording.describe_limits(scope.get_variable(item.variable), *item.knots) for item in lines]
+    own_lines = (list_own_lines(cohort, response.measure, family, exposure) for cohort in scope.cohorts)
+    notes += map(wording.describe_own_limits, sorted({line.variable for item in own_lines for line in item}))
     notes += [wording.describe_common_levels(name, len(scope.rank_levels(name))) for name in restricted_names]
     level_filters = (item for cohort in scope.cohorts for item in list_level_filters(scope, response, cohort))
     if filtered_names := sorted({item.variable for item in level_filters}):

@@ -1,4 +1,4 @@
-"""Finds the fits of release 0.10.0 or earlier that counted a regressor's suppressed levels as other levels."""
+"""Finds the fits of release 0.10.0 or earlier that counted suppressed levels as other levels."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,7 +29,9 @@ def list_merged_regressors(plan: FitPlan, dictionary: Dictionary, consortium: Co
         return not released.get_marginal(variable.name).level_counts[is_used].all()
 
     question = plan.estimand.question
-    names = {*question.names, *(item.variable for term in plan.family.terms for item in term)} - {question.outcome}
+    names = {*question.names, *(item.variable for term in plan.family.terms for item in term)} - {
+        question.outcome
+    }
     variables = filter(None, map(dictionary.find_variable, sorted(names)))
     return [
         variable.name

@@ -6,13 +6,14 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedcausal.effects import wording
 from fedcausal.effects.cohorts import ReleasedCohort, describe_cohort, pool_level_counts, predict_scales
 from fedcausal.effects.fit import CHEAP_ROUND_SHARE
-from fedcausal.effects.fit_records import ModelCohort
+from fedcausal.effects.fit_records import ModelCohort, replace_lines
 from fedcausal.effects.hidden_records import bound_unfiltered_residuals
 from fedcausal.effects.meta_analysis import NORMAL_QUANTILE, Array
 from fedcausal.effects.models import (
@@ -20,6 +21,7 @@ from fedcausal.effects.models import (
     Scope,
     build_model,
     list_level_filters,
+    list_own_lines,
     list_responses,
     merge_filters,
 )
@@ -174,6 +176,8 @@ def _predict_cohort(
     """
     price = allowance.scale_by(_LAST_ROUND_SHARE)
     family = replace(model.family, filters=merge_filters([*model.family.filters, *level_filters]))
+    lines = list_own_lines(cohort, model.estimand.measure, family, model.exposure)
+    family = replace_lines(family, lines)
     if len(family.filters) > MAX_FILTER_COUNT or not all(
         cohort.get_marginal(name).level_counts[level] for name, level in model.reference_levels.items()
     ):
@@ -229,7 +233,7 @@ def _predict_cohort(
     gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
     gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
     model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
-    model_cohort = replace(model_cohort, filters=family.filters)
+    model_cohort = replace(model_cohort, filters=family.filters, lines=lines or UNSET)
     magnitudes = {term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms}
     leverages = [
         float(sum(abs(weight) * magnitudes[index] / scales[index] ** 2 for index, weight in entries))

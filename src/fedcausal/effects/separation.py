@@ -25,7 +25,10 @@ def bound_coefficient_growth(items: Sequence[CohortSums], is_numeric: NDArray[np
 
     `is_numeric` has one entry for each term.
     """
-    starts, scales = np.array([item.start for item in items]), np.array([item.cohort.scales for item in items])
+    starts, scales = (
+        np.array([item.start for item in items]),
+        np.array([item.cohort.scales for item in items]),
+    )
     deviations = np.linalg.norm((starts * scales)[:, 1:] * is_numeric, axis=1) / scales[:, 0]
     if (deviation := float(np.median(deviations))) < _MIN_STEEP_DEVIATION:
         return None

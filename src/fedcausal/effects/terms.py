@@ -7,11 +7,24 @@ import numpy as np
 
 from fedcausal.effects.cohorts import ReleasedCohort, pool_level_counts
 from fedcausal.protocol.dictionary import Variable
-from fedcausal.protocol.family_queries import CURVE_BASIS_SIZE, Curve, Feature, Levels, Spline, Term
+from fedcausal.protocol.family_queries import (
+    CURVE_BASIS_SIZE,
+    MAX_MAGNITUDE,
+    Curve,
+    Feature,
+    Levels,
+    Spline,
+    Term,
+)
 from fedcausal.queries.family.shapes import list_season_features
+from fedcausal.queries.marginal.answer import has_tied_median
 
 # A line in recorded units reaches this many times the distance from the median to the outer quantiles.
 _RANGE_RATIO = 1.5
+# A cohort has its own limits if the common ones are within this many times the distance from its median to
+# its 16% or 84% quantile, or if their range is this many times that of its own.
+_CENTRAL_RANGE_RATIO, _MAX_EXCESS_RANGE = 3.0, 3.0
+_CENTRAL_PROBABILITIES = np.array([0.16, 0.84])
 # Where the outer quantiles may omit a tail, they are at least this many times as far as the 1% or 99% one.
 _UNRESOLVED_TAIL_RATIO = 6.0
 # Polynomials up to this degree precede the products of two covariates.
@@ -37,21 +50,50 @@ def build_line(cohorts: Sequence[ReleasedCohort], variable: Variable) -> Feature
     """Return a numeric variable in its own units, or an ordinal one in levels. It is clipped far out."""
     if variable.is_discrete:
         return Levels(variable.name, tuple(map(float, range(len(variable.levels)))))
-    marginals = [cohort.get_marginal(variable.name) for cohort in cohorts]
-    lowest, medians, highest = np.transpose([cohort.get_range(variable.name) for cohort in cohorts])
-    for index, (cohort, item) in enumerate(zip(cohorts, marginals, strict=True)):
-        if cohort.has_unresolved_tail(variable.name):
-            low, high = medians[index] + _UNRESOLVED_TAIL_RATIO * (item.quantiles[[1, -2]] - medians[index])
-            lowest[index], highest[index] = min(lowest[index], low), max(highest[index], high)
-    weights = [item.observed_count for item in marginals]
+    lowest, medians, highest = np.transpose([_get_outer_range(cohort, variable.name) for cohort in cohorts])
+    weights = [cohort.get_marginal(variable.name).observed_count for cohort in cohorts]
     below, above = _RANGE_RATIO * np.quantile(
         [medians - lowest, highest - medians], 0.75, axis=1, weights=weights, method="inverted_cdf"
     )
-    lower = max(medians.min() - below, -np.inf if variable.lower is None else variable.lower)
-    upper = min(medians.max() + above, np.inf if variable.upper is None else variable.upper)
-    upper = max(upper, lower + 1e-6 * max(abs(lower), 1))
     # The values start at 0 and end at 1, which keeps any unit within the limits of a query.
-    return Spline(variable.name, (float(lower), float(upper)), (0.0, 1.0))
+    return Spline(
+        variable.name, _clip_limits(variable, medians.min() - below, medians.max() + above), (0.0, 1.0)
+    )
+
+
+def build_own_line(cohort: ReleasedCohort, line: Spline) -> Spline | None:
+    """Return `line` with the cohort's own limits, or None if the common ones suit it.
+
+    If the cohort has another unit, they clip most of its values, or their noise hides all of them.
+    """
+    marginal, (lower, upper) = cohort.get_marginal(line.variable), line.knots
+    lowest, median, highest = _get_outer_range(cohort, line.variable)
+    central = median + _CENTRAL_RANGE_RATIO * (marginal.get_quantiles(_CENTRAL_PROBABILITIES) - median)
+    central_lower, central_upper = _clip_limits(marginal.variable, *central)
+    knots = _clip_limits(marginal.variable, *(median + _RANGE_RATIO * (np.array([lowest, highest]) - median)))
+    is_wider = central_lower < lower or central_upper > upper
+    is_narrower = _MAX_EXCESS_RANGE * (knots[1] - knots[0]) < upper - lower and not has_tied_median(
+        marginal.quantiles
+    )
+    values = tuple((knot - lower) / (upper - lower) for knot in knots)
+    if not (is_wider or is_narrower) or max(map(abs, values)) > MAX_MAGNITUDE:
+        return None
+    return Spline(line.variable, knots, values)
+
+
+def _get_outer_range(cohort: ReleasedCohort, name: str) -> tuple[float, float, float]:
+    """Like `ReleasedCohort.get_range`, but wider where the quantiles may omit a tail."""
+    lowest, median, highest = cohort.get_range(name).tolist()
+    if not cohort.has_unresolved_tail(name):
+        return lowest, median, highest
+    low, high = median + _UNRESOLVED_TAIL_RATIO * (cohort.get_marginal(name).quantiles[[1, -2]] - median)
+    return min(lowest, low), median, max(highest, high)
+
+
+def _clip_limits(variable: Variable, lower: float, upper: float) -> tuple[float, float]:
+    lower = max(lower, -np.inf if variable.lower is None else variable.lower)
+    upper = min(upper, np.inf if variable.upper is None else variable.upper)
+    return float(lower), float(max(upper, lower + 1e-6 * max(abs(lower), 1)))
 
 
 def get_line_unit(line: Feature) -> float:

@@ -114,6 +114,12 @@ def describe_merged_levels(names: Sequence[str], suggests_fit: bool = True) -> s
     )
 
 
+def describe_own_limits(name: str) -> str:
+    return (
+        f"A site with a very different range of {isolate_name(name)}, as in another unit, has its own limits."
+    )
+
+
 def describe_outdated_fit(names: Sequence[str]) -> str:
     return (
         f"the stored fit is from release 0.10.0 or earlier, and may have counted rare levels of "

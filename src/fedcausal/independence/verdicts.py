@@ -129,7 +129,9 @@ class VerdictRule:
         errors = compute_errors(records)
         extensions = parameters.INDEPENDENT_Z * (np.sqrt(errors**2 + variances * is_widened) - errors)
         floors = np.minimum(outcomes.effect_lower, _MIN_LOWER_RATIO * self.limits.min_effect)
-        return np.maximum(outcomes.effect_lower - extensions, floors), np.minimum(outcomes.effect_upper + extensions, 1)
+        return np.maximum(outcomes.effect_lower - extensions, floors), np.minimum(
+            outcomes.effect_upper + extensions, 1
+        )
 
     def summarize_tests(self, batch: TestBatch, dictionary: Dictionary) -> list[TestSummary]:
         records = self.get_records(batch)
@@ -145,7 +147,9 @@ class VerdictRule:
         log_p = list(map(_compute_log_p, compute_net_z_scores(records, self.limits.min_effect).tolist()))
         keys = list_keys(batch, dictionary.names)
         is_widened = np.array([key.method == "moment" for key in keys], bool)
-        bounds = self._widen_for_sites(records, outcomes, is_widened & (outcomes.verdict == Verdict.DEPENDENT))
+        bounds = self._widen_for_sites(
+            records, outcomes, is_widened & (outcomes.verdict == Verdict.DEPENDENT)
+        )
         figures = np.array([outcomes.effect, *bounds, log_p, records["heterogeneity"]]).T.tolist()
         rows = zip(
             keys,
