@@ -70,7 +70,7 @@ def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
     study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", float(horizon))])
     fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
     check_estimate(fit.result.effects[0], fit_cox_model(pd.concat(frames), "drug"), 0.04, 0.07)
-    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
+    assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
 
 
 @pytest.mark.parametrize(("treated_share", "effect"), [(0.05, -1.1), (0.05, 1.1), (0.9, 1.1)])

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedcausal.effects.fit import run_fit
-from fedcausal.effects.fit_records import encode_fit
+from fedcausal.effects.fit_records import decode_fit, encode_fit
 from fedcausal.evidence.verification.fit_checks import check_fits
 from tests.support.effect_studies import create_study
 
@@ -24,7 +24,12 @@ def test_fitted_interval_covers_the_mean_of_sites_whose_units_differ(x_scale, y_
     [effect] = fit.result.effects
     assert effect.combined.lower < 0.5 * np.mean([y / x for x, y in scales]) < effect.combined.upper
     assert "has its own limits" in effect.sentence
-    assert not check_fits([encode_fit(fit)], study.roster, study.sites, ()).problems
+    assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
+
+
+def test_sites_with_one_unit_share_the_limits_of_uniform_and_skewed_variables():
+    study = create_study(lambda rng: {"x": rng.random(50_000), "y": rng.lognormal(size=50_000)}, site_count=8)
+    assert not any(cohort.lines for cohort in study.plan_fits("x", "y")[0].cohorts)
 
 
 @pytest.mark.parametrize(("slope", "intercept"), [(30, 0), (30, -54), (10, -18), (5, -9.5)])

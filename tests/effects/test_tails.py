@@ -70,7 +70,7 @@ def test_adjusted_difference_allows_for_far_suppressed_levels():
 
 @pytest.mark.parametrize("max_effective_days", [30, 4])
 def test_slope_of_an_exposure_allows_for_far_suppressed_levels(max_effective_days):
-    """The answers hardly tell a cost that levels off from one that does not, but its slope is half as large."""
+    """A cost that levels off gives nearly the same answers, and half of the slope."""
     sites = []
 
     def draw_columns(rng):

@@ -69,7 +69,7 @@ def build_own_line(cohort: ReleasedCohort, line: Spline) -> Spline | None:
     marginal, (lower, upper) = cohort.get_marginal(line.variable), line.knots
     lowest, median, highest = _get_outer_range(cohort, line.variable)
     central = median + _CENTRAL_RANGE_RATIO * (marginal.get_quantiles(_CENTRAL_PROBABILITIES) - median)
-    central_lower, central_upper = _clip_limits(marginal.variable, *central)
+    central_lower, central_upper = _clip_limits(marginal.variable, *central.clip(lowest, highest))
     knots = _clip_limits(marginal.variable, *(median + _RANGE_RATIO * (np.array([lowest, highest]) - median)))
     is_wider = central_lower < lower or central_upper > upper
     is_narrower = _MAX_EXCESS_RANGE * (knots[1] - knots[0]) < upper - lower and not has_tied_median(
