@@ -162,9 +162,8 @@ class Cluster:
         # A random loopback address avoids a port collision with a concurrent run.
         host = f"127.{random.randrange(20, 90)}.{random.randrange(256)}.{random.randrange(1, 255)}"
         ports = find_free_ports(host, 6)
-        options = [
-            item for index in range(3) for item in ("--replica", f"{host}:{ports[index]}:{ports[index + 3]}")
-        ]
+        self.addresses = [f"{host}:{ports[index]}:{ports[index + 3]}" for index in range(3)]
+        options = [item for address in self.addresses for item in ("--replica", address)]
         options += [item for site in self.sites for item in ("--site", site)]
         self.run_command("cluster", "init", "cluster", "--dictionary", "variables.csv", *options)
         for name in self.replicas:
