@@ -26,7 +26,8 @@ def restore_backup(cluster):
     require_condition(is_healthy, "the restored cluster is healthy")
     cluster.run_command("cluster", "reinstate", *cluster.sites)
     are_online = wait_until(
-        lambda: all(site["state"] == "online" for site in cluster.read_json("sites")), 120
+        lambda: all(site["state"] == "online" for site in cluster.read_json("cluster", "status")["sites"]),
+        120,
     )
     require_condition(are_online, "the sites are online after the restore")
 
