@@ -1,17 +1,24 @@
 # A set that only the sites without an effect hold separated its edge
 
-**Found by** an independent test, by a model (`rare_parent_separates_edge.py`). No release had this rule.
+**Found by** an independent test, by a model (`rare_parent_separates_edge.py`).
 
 **Symptom.** Dose raises potassium by 0.3 deviations at five of eight sites. Only the other three record diet, another cause of potassium. The pair was `separated` given diet.
 
-**Cause.** The search for [separations at several sites](../site-replication.md#separations-at-several-sites) accepted any set without an effect at three sites. Adding diet removed the five sites, and explained nothing.
+**Cause.** A test given diet has only the three sites, and nothing asked whether diet explains what the other five show. A first fix covered only the search for [separations at several sites](../site-replication.md#separations-at-several-sites), and not the deciding tests or the challenges.
 
-**Fix.** A set with members that some sites lack is refused if the pair has a notable effect without those members, and that is over twice what one of them explains at its own sites.
+**Fix.** `discovery/checks/excluded_sites.py` examines every separation whose pair keeps half of a notable effect in the pooled matrix. The sites that lack a member are tested given the members that they hold, and the holders given the same set.
+A notable effect must be under 1.2 times that of the holders. The factor grows to 2 if the holders' effects differ, or if there is one holder. Otherwise the pair is `unresolved`.
 
-**Cost.** In 16 studies with strong site differences, the `unresolved` pairs without an edge rose from 642 to 699, and no `adjacent` edge changed. Refusing for any significant effect gave 801.
-The pair is still `separated` if diet is also a strong cause of dose, or if six of the eight sites hold it. The main search did that before this rule too.
+The 200 edges below have a random slope, 1 to 5 holders among 5 to 12 sites, and in half of the studies diet is a cause of dose too. All 100 such pairs without an edge stay `separated` under each rule.
+The last two columns are from seeds 1 to 80 of `check_site_differences.py --traits all`.
 
-**Test.** `test_set_that_only_sites_without_the_effect_hold_separates_no_edge` in `tests/discovery/test_site_replication.py`.
+| Rule | `separated`, of 200 edges | True edges `separated` | `unresolved` without an edge |
+|---|---|---|---|
+| Before | 147 | 15 | 3,682 |
+| A factor of 2 | 58 | 12 | 3,809 |
+| A factor from 1.2 to 2 (chosen) | 5 | 12 | 3,972 |
 
-**Still open.** The rule covers only the moment tests of that search. A family test given diet, at the three sites, still separates the pair on 1 of 8 seeds, and `rare_parent_separates_edge.py` exits with 1 on its default seed.
-`test_family_that_only_sites_without_the_effect_hold_separates_no_edge` is expected to fail.
+**Cost.** Those studies list 8% more `unresolved` pairs without an edge, and need 2% more tests. A narrower case mix at the holders gives the same answers as an edge at the other sites.
+The five remaining edges have one holder, and are weaker than the path through diet.
+
+**Test.** `test_set_that_only_sites_without_the_effect_hold_separates_no_edge` and `test_family_that_only_sites_without_the_effect_hold_separates_no_edge` in `tests/discovery/test_site_replication.py`.

@@ -121,18 +121,27 @@ def test_artefact_within_the_shared_range_gives_no_edge(variable_type, has_media
     assert find_errors(case, search_case(case, (40_000,) * 8).graph) == {"unresolved": ["x-y (no edge)"]}
 
 
-@mark_open_bug("the replication check reads the linear cell, but a polynomial of three sites decides")
-def test_temporary_offset_at_three_sites_gives_no_edge():
+@pytest.mark.parametrize("dates", [("day",), ()])
+def test_temporary_offset_at_three_sites_gives_no_edge(dates):
     def generate_columns(rng, row_count, site_index):
         has_offset = site_index < 3
         days = rng.uniform(0, 3000 if has_offset else 1352, row_count)
         return {"day": days, "y": add_noise(rng, 0.373 * has_offset * (abs(days - 1141.8) < 125))}
 
-    case = Case(generate_columns, "", dates=("day",))
+    case = Case(generate_columns, "", dates=dates)
 
-    errors = [find_errors(case, search_case(case, (60_000,) * 8, seed).graph) for seed in range(1604, 1608)]
+    for seed in range(1604, 1616):
+        assert "false" not in find_errors(case, search_case(case, (60_000,) * 8, seed).graph)
 
-    check_promise(not any("false" in item for item in errors), str(errors))
+
+def test_family_replicates_a_window_whose_polynomials_few_sites_keep():
+    def generate_columns(rng, row_count, site_index):
+        days = rng.uniform(0, 3000, row_count)
+        return {"day": days, "y": add_noise(rng, 0.5 * (abs(days - 1150) < 130))}
+
+    case = Case(generate_columns, "day>y", dates=("day",))
+
+    assert find_errors(case, search_case(case, (200_000,) * 3 + (8000,) * 5).graph) == {}
 
 
 def test_explanation_allows_that_omitted_sites_lack_a_level():

@@ -10,7 +10,6 @@ from fedcausal.protocol.settings import Knowledge, SearchSettings
 from testbed.accuracy_cases import add_noise, draw_binary
 from testbed.accuracy_harness import Case, find_errors, search_case
 from testbed.moment_studies import Study
-from tests.support.open_bugs import check_promise, mark_open_bug
 
 EFFECTS = ("a", "b", "c")
 FORK = "cause>a cause>b cause>c"
@@ -292,21 +291,27 @@ def test_set_that_only_sites_without_the_effect_hold_separates_no_edge():
     assert find_errors(case, search_case(case, (40_000,) * 8).graph) == {"unresolved": ["x-y"]}
 
 
-@mark_open_bug("a family test at only the sites without the effect separates the pair")
-def test_family_that_only_sites_without_the_effect_hold_separates_no_edge():
+@pytest.mark.parametrize(
+    ("slope", "confounding", "expected"),
+    [(0.3, 0, {"unresolved": ["x-y"]}), (0.2, 0.5, {"unresolved": ["x-y"]}), (0, 0.5, {})],
+)
+@pytest.mark.parametrize("seed", [7, 8])
+def test_family_that_only_sites_without_the_effect_hold_separates_no_edge(slope, confounding, expected, seed):
+    """`confounding` is the slope of `x` on `diet`. Without `slope`, that path explains all sites' effects."""
     chain_pairs = list(pairwise(f"m{index}" for index in range(5)))
 
     def generate_columns(rng, row_count, site_index):
         (diet, x, noise, marker), has_effect = rng.normal(size=(4, row_count)), site_index > 2
-        columns = {"x": x, "y": 0.3 * has_effect * x + 0.5 * diet + noise, "m0": marker}
+        x += confounding * diet
+        columns = {"x": x, "y": slope * has_effect * x + 0.5 * diet + noise, "m0": marker}
         for cause, effect in chain_pairs:
             columns[effect] = rng.uniform(0.2, 0.8) * columns[cause] + rng.normal(size=row_count)
         return columns | ({} if has_effect else {"diet": diet})
 
-    case = Case(generate_columns, " ".join(["x>y diet>y", *map(">".join, chain_pairs)]))
-    errors = find_errors(case, search_case(case, (40_000,) * 8, 8).graph)
+    edges = ["x>y"] * bool(slope) + ["diet>x"] * bool(confounding) + ["diet>y", *map(">".join, chain_pairs)]
+    case = Case(generate_columns, " ".join(edges))
 
-    check_promise(errors == {"unresolved": ["x-y"]}, errors)
+    assert find_errors(case, search_case(case, (40_000,) * 8, seed).graph) == expected
 
 
 def test_set_that_cancels_the_mean_of_differing_slopes_separates_no_edge():

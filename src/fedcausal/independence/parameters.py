@@ -66,6 +66,8 @@ SITE_BIAS_SHARE = 0.5
 EFFECT_FLOOR = 0.01
 # The direction of an effect has the cells above this chi-square at the leading site.
 MIN_CELL_CHI_SQUARE = 4.0
+# The sites' estimates describe the effect if this much of that chi-square is in cells that most sites have.
+MIN_SHARED_FRACTION = 0.5
 # A site takes part if it has the cells with this share of the squared effect of the leading site.
 MIN_PROJECTED_SHARE = 0.8
 # Without an edge, one of these shares of the sites has no effect.

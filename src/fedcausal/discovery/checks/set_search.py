@@ -17,8 +17,7 @@ from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.family.verdicts import Test, TestKey
-from fedcausal.independence.records import compute_errors
-from fedcausal.protocol.tester import NO_VARIABLE
+from fedcausal.independence.records import COMPONENT_NAMES, compute_errors
 
 # Slopes differ between sites if the median `heterogeneity` of all edges exceeds this. That of one pair is 0
 # if few sites have power.
@@ -31,8 +30,8 @@ Result = TypeVar("Result")
 
 class Request(NamedTuple):
     key: TestKey
-    # A further variable that a site must hold, or NO_VARIABLE.
-    restriction: int = NO_VARIABLE
+    # Further variables that a site must hold.
+    restriction: Members = frozenset()
 
 
 class Record(NamedTuple):
@@ -42,6 +41,7 @@ class Record(NamedTuple):
     effect: float
     misfit: float
     is_negative: int
+    component: int
     site_count: int
     heterogeneity: float
     typical_effect: float
@@ -51,6 +51,10 @@ class Record(NamedTuple):
     @property
     def is_significant(self) -> bool:
         return self.effect > parameters.INDEPENDENT_Z * self.error
+
+    @property
+    def is_nonlinear(self) -> bool:
+        return "nonlinear" in COMPONENT_NAMES[self.component]
 
     @property
     def is_discounted(self) -> bool:
@@ -149,8 +153,6 @@ class SetSearch(ABC):
         if requests:
             self._records.update(zip(requests, (yield list(requests.values())), strict=True))
 
-    def _create_request(self, members: Members, restriction: int = NO_VARIABLE) -> Request:
+    def _create_request(self, members: Members, restriction: Iterable[int] = ()) -> Request:
         key = TestKey(*self._pair, self._evidence.summary.add_selectors(members).difference(self._pair))
-        return Request(
-            key, NO_VARIABLE if restriction == NO_VARIABLE or self._is_universal[restriction] else restriction
-        )
+        return Request(key, frozenset(item for item in restriction if not self._is_universal[item]))

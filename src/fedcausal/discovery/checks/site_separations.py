@@ -7,6 +7,7 @@ set that cancels an edge at one site does not cancel it at the others. See journ
 import math
 from collections.abc import Mapping, Sequence
 
+from fedcausal.discovery.checks.excluded_sites import find_excluded_dependence
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.set_search import (
     Members,
@@ -25,8 +26,6 @@ from fedcausal.protocol.tester import Verdict
 _MIN_SITE_COUNT = 3
 # The relative cost of one member in the stepwise search.
 _MEMBER_COST = 0.02
-# A member that few sites hold may explain up to this multiple of what it explains there at the other sites.
-_MAX_EFFECT_RATIO = 2.0
 # These doubt the set or the sites of a test. The other reasons doubt what a moment test can show.
 _DECIDABLE_REASONS = frozenset(
     (
@@ -87,23 +86,10 @@ class _SeparatorSearch(SetSearch):
                 start, self._given.union(self._list_neighbours(includes_one_end=True))
             )
         best = min(self._list_separators(), key=self._compute_loss, default=None)
-        if best is None or (yield from self._omits_dependent_sites(best)):
+        if best is None:
             return None
-        return self._create_request(best).key
-
-    def _omits_dependent_sites(self, members: Members) -> Steps[bool]:
-        """Return whether a notable effect vanishes only because the sites that show it lack one of `members`.
-
-        Then the holders of those members have little effect without them either.
-        """
-        universal = frozenset(item for item in members if self._is_universal[item])
-        if universal == members:
-            return False
-        requests = [self._create_request(members - {item}, item) for item in sorted(members - universal)]
-        everywhere, *holders = yield [self._create_request(universal), *requests]
-        explained = max(max(item.effect, item.shown_effect) * item.is_significant for item in holders)
-        limit = compute_notable_effect(self._evidence.summary, *self._pair)
-        return everywhere.shown_effect > max(limit, _MAX_EFFECT_RATIO * explained)
+        key = self._create_request(best).key
+        return None if (yield from find_excluded_dependence(self._evidence.summary, key)) else key
 
     def _list_separators(self) -> list[Members]:
         """Few sites may use the level that has the effect, so a pair with levels needs all of its sites."""

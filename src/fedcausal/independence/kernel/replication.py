@@ -12,6 +12,7 @@ from fedcausal.independence.parameters import (
     MAX_ODDS,
     MIN_CELL_CHI_SQUARE,
     MIN_PROJECTED_SHARE,
+    MIN_SHARED_FRACTION,
     NOTABLE_Z,
     NULL_SITE_SHARES,
     NULL_VARIATION,
@@ -47,7 +48,7 @@ def write_replication(
         if record.all_sites_z_score <= NOTABLE_Z and not _has_significant_cell(cells, start, stop):
             continue
         held_count = _pool_cohorts(cells, test, start, stop, main_counts[test], sites, site_cells, strata)
-        is_shared = _find_direction(site_cells, held_count, stop - start, main_counts[test], direction)
+        shared_fraction = _find_direction(site_cells, held_count, stop - start, main_counts[test], direction)
         site_count = _project_sites(site_cells, held_count, stop - start, direction, figures, strata)
         if not site_count:
             continue
@@ -60,7 +61,9 @@ def write_replication(
         record.shown_effect = shown_effect
         if shown_effect > 0:
             record.minority_odds = _compare_models(figures, site_count, shown_effect, means, likelihoods)
-        for site in range(0 if is_shared else site_count):
+        if shared_fraction < MIN_SHARED_FRACTION and _is_confined(figures, site_count):
+            record.minority_odds = max(record.minority_odds, 1.0)
+        for site in range(0 if shared_fraction else site_count):
             if figures[_IS_DEPENDENT, site]:
                 record.minority_odds = MAX_ODDS
     return estimates
@@ -122,8 +125,8 @@ def _get_net_chi_square(site_cells: Floats, site: int, cell: int) -> float:
 @compile_subroutine
 def _find_direction(
     site_cells: Floats, site_count: int, cell_count: int, main_count: int, direction: Floats
-) -> bool:
-    """Return False if `direction` has only nonlinear cells that at most half of the sites have."""
+) -> float:
+    """Return the fraction of the leading site's significant chi-square in the cells that most sites have."""
     leading, largest = 0, -1.0
     for site in range(site_count):
         total = 0.0
@@ -131,25 +134,37 @@ def _find_direction(
             total += max(_get_net_chi_square(site_cells, site, cell) - MIN_CELL_CHI_SQUARE, 0.0)
         if total > largest:
             leading, largest = site, total
-    square = 0.0
+    square = shared_chi_square = chi_square = 0.0
     for requires_majority in (True, False):
         for cell in range(cell_count):
-            is_used = _get_net_chi_square(site_cells, leading, cell) > MIN_CELL_CHI_SQUARE
+            term = _get_net_chi_square(site_cells, leading, cell)
+            is_used = term > MIN_CELL_CHI_SQUARE
+            chi_square += term * (is_used and requires_majority)
             if is_used and requires_majority and cell >= main_count:
                 holder_count = 0
                 for site in range(site_count):
                     holder_count += site_cells[1, site, cell] > 0
                 is_used = 2 * holder_count > site_count
+            shared_chi_square += term * (is_used and requires_majority)
             direction[cell] = site_cells[0, leading, cell] * is_used
             square += direction[cell] * direction[cell]
         if square:
             break
-    is_shared = requires_majority or not square
     if not square:
         direction[0] = square = 1.0
     for cell in range(cell_count):
         direction[cell] /= math.sqrt(square)
-    return is_shared
+    return shared_chi_square / chi_square if chi_square else 1.0
+
+
+@compile_subroutine
+def _is_confined(figures: Floats, site_count: int) -> bool:
+    dependent_count = total = precision = 0.0
+    for site in range(site_count):
+        weight = (1 - figures[_IS_DEPENDENT, site]) / figures[_VARIANCE, site]
+        dependent_count += figures[_IS_DEPENDENT, site]
+        total, precision = total + weight * figures[_EFFECT, site], precision + weight
+    return bool(0 < 2 * dependent_count <= site_count and abs(total) <= SITE_Z * math.sqrt(precision))
 
 
 @compile_subroutine

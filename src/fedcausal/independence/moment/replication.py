@@ -41,7 +41,7 @@ def measure_replication(
     sites = np.array([site for site, item in zip(stratum_sites, estimates, strict=True) if item])
     is_main = strata[0].groups[strata[0].groups <= NONLINEAR] == MAIN
     cells = pool_cohorts(strata, sites)
-    direction, is_shared = find_direction(*cells, is_main)
+    direction, shared_fraction = find_direction(*cells, is_main)
     effects, variances, bounds, is_dependent = project_cells(*cells, direction)
     if not len(effects):
         return Replication()
@@ -55,8 +55,11 @@ def measure_replication(
     mean = np.average(effects, weights=weights * is_shown if is_shown.any() else weights)
     shown_effect = np.average(np.abs(effects), weights=weights * is_shown) if is_shown.any() else abs(mean)
     odds = compare_models(np.sign(mean) * effects, variances, bounds, is_dependent, shown_effect)
-    if not is_shared and is_dependent.any():
+    if not shared_fraction and is_dependent.any():
         odds = parameters.MAX_ODDS
+    elif shared_fraction < parameters.MIN_SHARED_FRACTION and is_confined(effects, variances, is_dependent):
+        # The estimates omit most of the effect, so their agreement is no evidence of an edge.
+        odds = max(odds, 1)
     return Replication(max(typical_effect, 0), shown_effect, odds)
 
 
@@ -76,8 +79,9 @@ def pool_cohorts(strata: Sequence[StratumEstimate], sites: np.ndarray) -> tuple[
 
 def find_direction(
     effects: Floats, precisions: Floats, bounds: Floats, is_main: np.ndarray
-) -> tuple[Floats, bool]:
-    """Return the significant cells of the site with the greatest chi-square, and whether sites share them.
+) -> tuple[Floats, float]:
+    """Return the significant cells of the site with the greatest chi-square, and the fraction of their
+    chi-square that lies in cells that most sites have.
 
     An artefact can give one site polynomial features that the others do not need. So the nonlinear cells that
     at most half of the sites have count only if no other cell is significant, and then cannot replicate.
@@ -88,7 +92,15 @@ def find_direction(
     is_shared = is_significant & (is_main | (2 * np.count_nonzero(precisions, axis=0) > len(precisions)))
     direction = effects[leading] * (is_shared if is_shared.any() else is_significant)
     direction[0] += not direction.any()
-    return direction / np.sqrt((direction**2).sum()), bool(is_shared.any() or not is_significant.any())
+    total = terms[leading, is_significant].sum()
+    return direction / np.sqrt((direction**2).sum()), terms[leading, is_shared].sum() / total if total else 1
+
+
+def is_confined(effects: Floats, variances: Floats, is_dependent: Floats) -> bool:
+    """Return whether at most half of the sites show a dependence, and the others together show no effect."""
+    precisions = (is_dependent == 0) / variances
+    is_shown = abs(precisions @ effects) > SITE_Z * np.sqrt(precisions.sum())
+    return bool(0 < 2 * is_dependent.sum() <= len(effects) and not is_shown)
 
 
 def project_cells(
