@@ -28,6 +28,8 @@ class _PacedSelector(selectors.BaseSelector):
         # The events of one poll of the clients that `select` has yet to return, and the time of that poll.
         self.backlog: deque[_Event] = deque()
         self.polled_at = 0.0
+        # When the loop last had no ready socket and no ready callback.
+        self.idle_at = 0.0
         self._clients, self._others = selectors.DefaultSelector(), selectors.DefaultSelector()
         self._clients_key = self._others.register(cast(Any, self._clients), selectors.EVENT_READ)
         self._keys = ChainMap(cast(Any, self._clients.get_map()), cast(Any, self._others.get_map()))
@@ -54,7 +56,9 @@ class _PacedSelector(selectors.BaseSelector):
         self._clients.close()
 
     def select(self, timeout: float | None = None) -> list[_Event]:
-        ready = self._others.select(0 if self.backlog else timeout)
+        ready = self._others.select(0)
+        if not (ready or self.backlog or timeout == 0):
+            ready, self.idle_at = self._others.select(timeout), time.monotonic()
         events = [event for event in ready if event[0] is not self._clients_key]
         if len(events) < len(ready) and not self.backlog:
             self.backlog.extend(self._clients.select(0))
@@ -79,6 +83,10 @@ class ReplicaEventLoop(asyncio.SelectorEventLoop):
     def get_backlog_time(self) -> float:
         """Return the monotonic time since which a client's socket has waited for its turn, or infinity."""
         return self._paced_selector.polled_at if self._paced_selector.backlog else math.inf
+
+    def get_idle_time(self) -> float:
+        """Return the monotonic time at which the loop last waited, having handled all that had arrived."""
+        return self._paced_selector.idle_at
 
 
 def get_replica_loop() -> ReplicaEventLoop:

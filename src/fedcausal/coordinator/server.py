@@ -16,7 +16,7 @@ import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from fedcausal.api.endpoints import GET_HEALTH
-from fedcausal.coordinator.api_monitor import monitor_peer_apis
+from fedcausal.coordinator.api_monitor import monitor_own_listener, monitor_peer_apis
 from fedcausal.coordinator.audit.copying import copy_peer_trails
 from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
@@ -174,6 +174,7 @@ async def run_node(
             asyncio.create_task(duty)
             for duty in (
                 repeat_duty(monitor_peer_apis, node),
+                repeat_duty(monitor_own_listener, node, host, address.api_port),
                 repeat_duty(_refresh_certificates, node.certificates),
                 repeat_duty(node.rotate_bundle_key),
                 repeat_duty(node.bundle_files.reclaim_space),

@@ -13,6 +13,7 @@ from numba.core.compiler_lock import global_compiler_lock
 from fedcausal.numerics.kernel_cache import create_entry_directory, hash_sources, open_entry
 from fedcausal.numerics.precompilation import start_precompilation
 from fedcausal.runtime.garbage_collection import reduce_collection_frequency
+from fedcausal.runtime.interrupts import reraise_interrupts
 
 # The instruction sets that numba compiles for, such as "+avx2,-avx512bw".
 CPU_FEATURES: str = (
@@ -38,6 +39,7 @@ def compile_cached(**options: object) -> Callable[[Callable[..., Any]], Any]:
         # The cycle collector would take a quarter of the compiler's time.
         @global_compiler_lock
         @reduce_collection_frequency()
+        @reraise_interrupts()
         def compile_signature(signature: object) -> object:
             if signature in kernel.signatures:
                 return compile_with_numba(signature)

@@ -7,7 +7,7 @@ from typing import Protocol
 import msgspec
 
 from fedcausal.protocol.encoding import Arrays, compute_digest, encode_canonical
-from fedcausal.protocol.queries import Query
+from fedcausal.protocol.queries import Query, encode_canonical_query
 
 ANSWER_FORMAT_VERSION = 1
 
@@ -61,7 +61,8 @@ def decode_answers(content: bytes | msgspec.Raw) -> list[SignedAnswer]:
 
 
 def encode_signed_content(key: AnswerKey, body: bytes) -> bytes:
-    return encode_canonical(["fedcausal answer", ANSWER_FORMAT_VERSION, key, compute_digest(body)])
+    raw_key = _RawKey(key.site, key.cohort_id, msgspec.Raw(encode_canonical_query(key.query)))
+    return encode_canonical(["fedcausal answer", ANSWER_FORMAT_VERSION, raw_key, compute_digest(body)])
 
 
 class AnswerSource(Protocol):

@@ -84,7 +84,9 @@ class CutPoints(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 # Without `omit_defaults`, a new field would change the version of every stored roster.
-class Dictionary(msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True):
+class Dictionary(
+    msgspec.Struct, frozen=True, dict=True, omit_defaults=True, forbid_unknown_fields=True, cache_hash=True
+):
     """Variables sorted by name, so that no result depends on the order of rows in variables.csv.
 
     A variable index anywhere in the system is an index into `variables`.

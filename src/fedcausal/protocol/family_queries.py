@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Meta
 
 from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import InputError
 
@@ -210,6 +211,11 @@ class FamilyQuery(_Record, frozen=True, tag="family", dict=True):
                 raise ValueError("a family's exposure must be a Spline")
             if not all(isinstance(self.features[index], Levels) for index in family.filters):
                 raise ValueError("a family's filters must be Levels")
+
+    @cached_property
+    def canonical_encoding(self) -> bytes:
+        """It takes milliseconds with the interpreter lock, and the answers of all sites quote one query."""
+        return encode_canonical(self)
 
     @cached_property
     def families(self) -> tuple[Family, ...]:

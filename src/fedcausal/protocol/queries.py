@@ -27,8 +27,12 @@ class ProfileQuery(msgspec.Struct, frozen=True, tag="profile", forbid_unknown_fi
 Query = CountQuery | MarginalQuery | MomentQuery | ProfileQuery | FamilyQuery | RowLevelQuery
 
 
+def encode_canonical_query(query: Query) -> bytes:
+    return query.canonical_encoding if isinstance(query, FamilyQuery) else encode_canonical(query)
+
+
 def compute_query_id(query: Query) -> str:
-    return compute_digest(encode_canonical(query))
+    return compute_digest(encode_canonical_query(query))
 
 
 COUNT_QUERY_ID = compute_query_id(CountQuery())

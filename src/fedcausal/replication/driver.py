@@ -86,7 +86,7 @@ class Driver:
         self.joining_addresses: dict[str, str] = {}
         """Replicas to connect to before they become members."""
         self.missing_segment_count = 0
-        self.is_api_busy = False
+        self.is_api_busy = self.is_api_backlogged = False
         self._read_waiters: deque[tuple[Core, int, asyncio.Future[None]]] = deque()
         """By ascending read id. Hundreds wait at once, so each is woken only by its own confirmation."""
         self.was_disk_damaged = False
@@ -320,6 +320,7 @@ class Driver:
             prefix=self.get_chosen_prefix(),
             object_store_error=self.cold_segments.error,
             is_api_busy=self.is_api_busy,
+            is_api_backlogged=self.is_api_backlogged,
         )
 
     async def _run_presence(self) -> None:

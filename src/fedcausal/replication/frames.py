@@ -97,6 +97,8 @@ class Presence(Struct, frozen=True, tag=True, array_like=True):
     """See `ReplicatedLog.report_api_load`."""
     bulk_byte_count: Counter | None = None
     """Written to the current bulk connection to the recipient, without the frames' lengths."""
+    is_api_backlogged: bool = False
+    """See `ReplicatedLog.report_api_load`."""
 
 
 class Keepalive(Struct, frozen=True, tag=True, array_like=True):

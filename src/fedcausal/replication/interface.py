@@ -195,11 +195,17 @@ class ReplicatedLog(Protocol):
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         """Name the peers that run but serve no client. One that a majority names stops leading."""
 
-    def report_api_load(self, is_busy: bool) -> None:
-        """Tell the peers whether this replica accepts and serves so many clients that a probe may wait."""
+    def report_api_load(self, is_busy: bool, is_backlogged: bool) -> None:
+        """Tell the peers whether this replica accepts and serves so many clients that a probe may wait.
+
+        `is_backlogged` means that a new connection waits for the replica itself, and not for the network.
+        """
 
     def is_api_busy(self, peer_id: str) -> bool:
         """Return the peer's last report of its load."""
+
+    def is_api_backlogged(self, peer_id: str) -> bool:
+        """Return the peer's last report of its backlog."""
 
     async def add_member(
         self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None

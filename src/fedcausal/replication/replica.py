@@ -188,12 +188,16 @@ class Replica:
     def report_unresponsive_peers(self, peer_ids: Collection[str]) -> None:
         self._driver.peers.unresponsive_ids = frozenset(peer_ids)
 
-    def report_api_load(self, is_busy: bool) -> None:
-        self._driver.is_api_busy = is_busy
+    def report_api_load(self, is_busy: bool, is_backlogged: bool) -> None:
+        self._driver.is_api_busy, self._driver.is_api_backlogged = is_busy, is_backlogged
 
     def is_api_busy(self, peer_id: str) -> bool:
         presence = self._driver.peers.get_presence(peer_id)
         return presence is not None and presence.is_api_busy
+
+    def is_api_backlogged(self, peer_id: str) -> bool:
+        presence = self._driver.peers.get_presence(peer_id)
+        return presence is not None and presence.is_api_backlogged
 
     async def add_member(
         self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None

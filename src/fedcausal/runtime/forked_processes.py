@@ -9,6 +9,7 @@ import sys
 import tempfile
 import threading
 import warnings
+from collections import Counter
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -18,6 +19,8 @@ from multiprocessing.process import BaseProcess
 from typing import IO, Any, Generic, Self, TypeVar
 
 import numpy as np
+
+from fedcausal.runtime.process_activity import is_runnable, read_activity
 
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
@@ -65,12 +68,12 @@ class ForkedMap(Generic[ItemT, ResultT]):
         function: Callable[[ItemT], ResultT],
         items: Sequence[ItemT],
         process_count: int,
-        stall_timeout: float = 60.0,
+        stall_timeout: float = 5.0,
         niceness: int = 0,
     ) -> None:
         """With a `process_count` under 2, the caller computes every item.
 
-        After `stall_timeout` seconds without a result, the children count as stopped or deadlocked.
+        A child that does not run for `stall_timeout` seconds counts as stopped or deadlocked, and is killed.
         """
         self._function, self._items, self._stall_timeout = function, items, stall_timeout
         self._niceness = niceness
@@ -133,14 +136,21 @@ class ForkedMap(Generic[ItemT, ResultT]):
             os._exit(0)
 
     def _wait_for_children(self) -> None:
-        byte_count, idle_count = 0, 0
-        while idle_count * _POLL_INTERVAL < self._stall_timeout:
-            if not (sentinels := [child.sentinel for child in self._result_files if child.is_alive()]):
-                return
-            has_exited = bool(wait(sentinels, _POLL_INTERVAL))
-            previous_byte_count = byte_count
-            byte_count = sum(os.fstat(file.fileno()).st_size for file in self._result_files.values())
-            idle_count = 0 if has_exited or byte_count > previous_byte_count else idle_count + 1
+        """Time is counted in polls, so that a pause of the whole process group does not count."""
+        activities: dict[BaseProcess, object] = {}
+        idle_counts: Counter[BaseProcess] = Counter()
+        while children := [child for child in self._result_files if child.is_alive()]:
+            if wait([child.sentinel for child in children], _POLL_INTERVAL):
+                continue
+            for child in children:
+                assert child.pid is not None
+                previous, activities[child] = activities.get(child), read_activity(child.pid)
+                is_idle = (
+                    previous is not None and previous == activities[child] and not is_runnable(child.pid)
+                )
+                idle_counts[child] = idle_counts[child] + 1 if is_idle else 0
+                if idle_counts[child] * _POLL_INTERVAL >= self._stall_timeout:
+                    child.kill()
 
     def _stop_children(self) -> None:
         for child in self._result_files:

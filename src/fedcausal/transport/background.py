@@ -23,13 +23,19 @@ def run_in_background(function: Callable[[], _Result]) -> Future[_Result]:
 
     A request in a new thread takes more CPU time. See journal/serving-analysts.md.
     """
+    future: Future[_Result] = Future()
+    job = partial(contextvars.copy_context().run, function), future
     try:
         jobs = _idle_queues.pop()
     except IndexError:
         jobs = queue.SimpleQueue()
-        threading.Thread(target=_serve_jobs, args=(jobs,), daemon=True).start()
-    future: Future[_Result] = Future()
-    jobs.put((partial(contextvars.copy_context().run, function), future))
+        try:
+            threading.Thread(target=_serve_jobs, args=(jobs,), daemon=True).start()
+        except RuntimeError:
+            # Python 3.12 starts no thread in an `atexit` handler.
+            _run_job(*job)
+            return future
+    jobs.put(job)
     return future
 
 

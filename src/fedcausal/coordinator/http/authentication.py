@@ -12,6 +12,9 @@ from fedcausal.protocol.errors import AuthorizationError, UnavailableError
 from fedcausal.protocol.roles import Role, includes_role
 from fedcausal.transport.tokens import PROOF_SCHEME, hash_token, verify_proof
 
+# By token hash: its last owner, which each use checks. A scan of 500 identities is a tenth of a poll's cost.
+_known_names: dict[str, str] = {}
+
 
 class UnauthenticatedError(AuthorizationError):
     pass
@@ -48,10 +51,13 @@ def read_token_hash(node: Node, request: Request, may_be_forwarded: bool) -> str
 def find_caller(state: State, token_hash: str) -> Caller | None:
     if session := state.sessions.get(token_hash):
         return Caller(session.name, session.roles, session.expires_at, is_suspended=False)
-    for name, identity in state.identities.items():
-        if identity.token_hash == token_hash:
-            return Caller(name, (identity.role,), identity.expires_at, identity.is_suspended)
-    return None
+    identity = state.identities.get(name := _known_names.get(token_hash, ""))
+    if identity is None or identity.token_hash != token_hash:
+        names = (key for key, item in state.identities.items() if item.token_hash == token_hash)
+        if (identity := state.identities.get(name := next(names, ""))) is None:
+            return None
+        _known_names[token_hash] = name
+    return Caller(name, (identity.role,), identity.expires_at, identity.is_suspended)
 
 
 def find_token_owner(state: State, token_hash: str) -> str:

@@ -200,6 +200,7 @@ class SiteService:
         await self._writer.commit(command, content, history.digest)
 
     async def append_ledger_entry(self, site: str, entry: EndorsedLedgerEntry) -> None:
+        self.queues[site].record_contact(self.clock.get_time())
         self._reserve_bytes(site, len(entry.content))
         await self._ledgers.append_entry(self._writer, site, entry)
 
@@ -252,6 +253,7 @@ class SiteService:
                 raise AuthorizationError(f"site {site!r} cannot submit another site's answer")
             by_cohort[charged.answer.key.cohort_id].append(charged)
         queue = self.queues[site]
+        queue.record_contact(self.clock.get_time())
         for cohort_id, answers in by_cohort.items():
             signatures = b"".join(item.answer.signature for item in answers)
             try:

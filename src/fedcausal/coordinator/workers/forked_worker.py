@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from fedcausal.coordinator.workers import liveness, messages
 from fedcausal.coordinator.workers.pool import _Worker
+from fedcausal.runtime.process_activity import read_start_time
 
 _START_TIMEOUT = 10.0
 
@@ -19,7 +20,11 @@ class _ForkedProcess:
     """The process and its own children hold the other end of `connection`."""
 
     def __init__(self, pid: int, connection: socket.socket) -> None:
-        self.pid, self._connection = pid, connection
+        self.pid, self._connection, self._start_time = pid, connection, read_start_time(pid)
+
+    def is_reaped(self) -> bool:
+        """Its parent reaps it at once, and any other process can then get its id."""
+        return self._start_time is None or read_start_time(self.pid) != self._start_time
 
     def has_exited(self) -> bool:
         try:
@@ -30,7 +35,7 @@ class _ForkedProcess:
             return True
 
     def send_signal(self, signal_number: int) -> None:
-        if not self.has_exited():
+        if not (self.has_exited() or self.is_reaped()):
             with suppress(ProcessLookupError):
                 os.kill(self.pid, signal_number)
 
@@ -50,6 +55,9 @@ class ForkedWorker(_Worker):
     def stop(self) -> None:
         self._process.send_signal(signal.SIGKILL)
         (self._stream or self._socket).close()
+
+    async def _wait_for_stall(self) -> None:
+        await liveness.wait_for_stall(self.pid, self._max_idle_check_count, self._process.is_reaped)
 
     async def _describe_exit(self) -> messages.WorkerCrashedError:
         return messages.WorkerStarvedError(f"forked worker process {self.pid} exited during a task")

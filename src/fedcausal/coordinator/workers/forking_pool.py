@@ -23,15 +23,25 @@ class ForkingPool(WorkerPool):
         super().__init__(thread_count, niceness)
         # A task waits for a worker that is forking, instead of starting another.
         self._fork_lock = asyncio.Lock()
+        self._forking_worker: _Worker | None = None
         # The worker of the last official search and the digest of its roster, while it has that engine.
         self._official: tuple[_Worker, str] | None = None
 
     async def fork_official_worker(self, roster_digest: str, handle_call: CallHandler) -> ForkedWorker | None:
         """Return a child with the replica's niceness, if the idle worker has this official roster loaded."""
+        # The fork of any other worker can hold the lock for as long as that worker takes to start.
+        if not (
+            self._official and self._official[1] == roster_digest and self._is_in_pool(self._official[0])
+        ):
+            return None
         async with self._fork_lock:
             if not self._idle or self._official != (self._idle[-1], roster_digest):
                 return None
             return await self._fork_idle_worker(0, handle_call)
+
+    def _is_in_pool(self, worker: _Worker) -> bool:
+        """Return whether `worker` is idle, or forking."""
+        return worker in self._idle or worker is self._forking_worker
 
     async def _take_worker(self, task: messages.Task, handle_call: CallHandler) -> _Worker:
         async with self._fork_lock:
@@ -52,7 +62,9 @@ class ForkingPool(WorkerPool):
     async def _fork_idle_worker(self, niceness: int, handle_call: CallHandler) -> ForkedWorker | None:
         async def run_fork_task(socket_path: str) -> bytes:
             task = messages.ForkReader(socket_path, None, niceness)
-            return await self._run_on_worker(self._idle.pop(), task, handle_call)
+            worker = self._forking_worker = self._idle.pop()
+            is_official = self._official is not None and self._official[0] is worker
+            return await self._run_on_worker(worker, task, handle_call, is_urgent=is_official)
 
         self._discard_dead_workers()
         # The system libraries of macOS are not safe after a fork.
@@ -63,6 +75,8 @@ class ForkingPool(WorkerPool):
         except (OSError, FedcausalError) as error:
             logger.warning("cannot fork a worker", extra={"error": str(error)})
             return None
+        finally:
+            self._forking_worker = None
 
     def _keep_or_stop(self, worker: _Worker) -> None:
         if isinstance(worker, ForkedWorker):

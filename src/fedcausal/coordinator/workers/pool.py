@@ -103,8 +103,11 @@ class _Worker:
                 f"worker process {self._process.pid} did not run for {duration:g} s"
             ) from None
 
+    async def _wait_for_stall(self) -> None:
+        await liveness.wait_for_stall(self.pid, self._max_idle_check_count)
+
     async def _expire_after_stall(self, timeout: asyncio.Timeout) -> None:
-        await liveness.wait_for_stall(self._process.pid, self._max_idle_check_count)
+        await self._wait_for_stall()
         self._process.send_signal(signal.SIGUSR1)
         await asyncio.sleep(_STACK_DUMP_DELAY)
         timeout.reschedule(0)
@@ -196,11 +199,13 @@ class WorkerPool:
         except OSError as error:
             raise WorkerStarvedError(f"a worker process cannot start: {error}") from error
 
-    async def _run_on_worker(self, worker: _Worker, task: Task, handle_call: CallHandler) -> bytes:
+    async def _run_on_worker(
+        self, worker: _Worker, task: Task, handle_call: CallHandler, is_urgent: bool = False
+    ) -> bytes:
         self._busy.add(worker)
         try:
-            check_count = liveness.MAX_IDLE_CHECK_COUNT << min(self._starvation_count, 4)
-            result = await worker.run_task(task, handle_call, check_count)
+            check_count = liveness.MAX_URGENT_CHECK_COUNT if is_urgent else liveness.MAX_IDLE_CHECK_COUNT
+            result = await worker.run_task(task, handle_call, check_count << min(self._starvation_count, 4))
         except WorkerCrashedError as error:
             self._starvation_count += isinstance(error, WorkerStarvedError)
             self._record_fault(task, error)

@@ -1,6 +1,5 @@
 """Whether each round of a bundle's query plans follows from the answers of its sources."""
 
-import math
 import threading
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
@@ -76,7 +75,7 @@ def start_plan_check(
     earlier_rounds = [item for item in roster.plan_rounds.values() if not item.is_derivable]
     if earlier_rounds:
         summary = describe_plan_release(earlier_rounds[0])
-    with ForkedMap(list_problems, derivations, process_count, stall_timeout=math.inf) as deriving:
+    with ForkedMap(list_problems, derivations, process_count) as deriving:
         yield lambda: build_check(
             "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)
         )

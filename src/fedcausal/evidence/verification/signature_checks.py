@@ -2,9 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from fedcausal.api.bundle_signing import verify_cohort
@@ -14,11 +12,11 @@ from fedcausal.evidence.verification.checks import Check, build_check
 from fedcausal.graph.phrases import join_names, join_some_names
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, AnswerKey, SignedAnswer, encode_signed_content
 from fedcausal.protocol.dictionary import Dictionary
-from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays, encode_canonical
+from fedcausal.protocol.encoding import check_format_version, compute_digest, decode_arrays
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import describe_extraction, find_study_mismatch
 from fedcausal.protocol.plans import collect_cohorts
-from fedcausal.protocol.queries import CountQuery, Query
+from fedcausal.protocol.queries import CountQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
 from fedcausal.transport.credentials import verify_signature
 
@@ -97,14 +95,10 @@ def check_signatures(
     cohorts = {key: cohort for key, (cohort, _) in collect_cohorts(roster).items()}
     bodies: dict[AnswerKey, bytes] = {}
     problems, seen_keys = [], set()
-    # By the identity of a query, which the answers to a round share: the query, and its canonical form.
-    queries: dict[int, tuple[Query, Any]] = {}
     for answer in answers:
         cohort_key = answer.key.site, answer.key.cohort_id
         seen_keys.add(answer.key)
-        if id(query := answer.key.query) not in queries:
-            queries[id(query)] = query, msgspec.Raw(encode_canonical(query))
-        signed_content = encode_signed_content(replace(answer.key, query=queries[id(query)][1]), answer.body)
+        signed_content = encode_signed_content(answer.key, answer.body)
         try:
             _check_answer(answer, signed_content, public_keys.get(cohort_key), cohorts.get(cohort_key))
             if bodies.setdefault(answer.key, answer.body) != answer.body:

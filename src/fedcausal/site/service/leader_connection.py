@@ -3,12 +3,14 @@
 import threading
 from concurrent.futures import Future
 from contextlib import suppress
+from functools import partial
 
 import httpx
 
 from fedcausal.api import site_messages as messages
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.study_names import DEFAULT_STUDY
+from fedcausal.transport.background import run_in_background
 from fedcausal.transport.connection import Connection, Credential, Request, Route
 from fedcausal.transport.witness import Witness
 
@@ -22,7 +24,7 @@ _HEARTBEAT_TIMEOUT = 10.0
 _MAX_CONNECT_TIMEOUT = 8.0
 # RuntimeError is raised once the connection is closed.
 _ATTEMPT_ERRORS = (
-    httpx.TransportError,
+    httpx.RequestError,
     httpx.InvalidURL,
     RuntimeError,
     InputError,
@@ -63,10 +65,22 @@ class LeaderConnection(Connection):
         super().close()
 
     def send_heartbeat(self, content: bytes) -> None:
-        """A failure changes no route, because a download may fill the link. Polls find a new leader."""
+        """A failure changes no route, because a download may fill the link. Polls find a new leader.
+
+        After a timeout the route can lead through a follower, whose delay the leader would count as silence.
+        So the leader gets a heartbeat too, and its response ends the forwarding.
+        """
+        route, leader_route = self._route, self._announced_route
+        if leader_route and leader_route.url != route.url:
+            run_in_background(partial(self._send_heartbeat, leader_route, content))
+        self._send_heartbeat(route, content)
+
+    def _send_heartbeat(self, route: Route, content: bytes) -> None:
         request = Request("POST", messages.WORK_PATH, _HEARTBEAT_TIMEOUT, content, messages.CONTENT_TYPE)
         with suppress(*_ATTEMPT_ERRORS):
-            self._send_attempt(self._route, request)
+            if self._send_attempt(route, request).is_success:
+                with self._condition:
+                    self._failure_times.pop(route.url, None)
 
     def _keeps_spare_channel(self, request: Request) -> bool:
         """All sites send a charge beside their poll at the start of a round, which must need no handshake."""
