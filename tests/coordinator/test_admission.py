@@ -1,15 +1,20 @@
 """Neither reads nor searches can take the event loop or the memory that consensus needs."""
 
 import asyncio
+import contextlib
 import itertools
 
 import pytest
 
+from fedcausal.api import endpoints as api
 from fedcausal.coordinator import read_admission
 from fedcausal.coordinator.read_admission import MAX_READS_PER_ITERATION, ReadAdmission
 from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission
+from fedcausal.coordinator.searches.engine_preload import preload_engines
+from fedcausal.coordinator.workers import messages
 from fedcausal.protocol.errors import OverloadedError
-from testbed.coordinator_cluster import wait_until
+from testbed.coordinator_cluster import Cluster, wait_until
+from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table, is_plan_batch
 
 
 def test_reads_start_in_order_and_few_in_each_loop_iteration(monkeypatch):
@@ -76,3 +81,36 @@ def test_search_waits_in_the_queue_for_memory(cluster, create_site):
     assert cluster.get_status(search_id).finished_at is None
     cluster.run_coroutine(reservation.__aexit__(None, None, None))
     cluster.wait_for_graph(search_id)
+
+
+def test_preloading_and_derivation_wait_for_memory_and_a_cancellation_ends_the_preloading(
+    tmp_path, monkeypatch
+):
+    async def record_task(task, handle_call):
+        result = await run_task(task, handle_call)
+        tasks.append(type(task))
+        return result
+
+    async def start_preloading():
+        return asyncio.create_task(preload_engines(services, lambda: True))
+
+    with Cluster(tmp_path, DICTIONARY) as cluster, contextlib.ExitStack() as stack:
+        services, tasks = cluster.nodes["replica-1"].services, []
+        run_task = services.compute_pool.run_task
+        monkeypatch.setattr(services.compute_pool, "run_task", record_task)
+        site = ScriptedSite(cluster.invite("site"), create_table(0))
+        site.choose_action = lambda batch: "hold" if is_plan_batch(batch) else "answer"
+        stack.callback(site.connection.close)
+        stack.callback(site.start().stop)
+        preloading = cluster.run_coroutine(start_preloading())
+        stack.callback(preloading.get_loop().call_soon_threadsafe, preloading.cancel)
+        reservation = services.search_admission.reserve_memory(1 << 60, True)
+        cluster.run_coroutine(reservation.__aenter__())
+        search_id = cluster.submit_search()
+        wait_until(lambda: services.search_admission._waiting)
+        assert not tasks
+        cluster.run_coroutine(reservation.__aexit__(None, None, None))
+        wait_until(lambda: tasks == [messages.DeriveRound, messages.LoadEngine])
+        [worker] = services.compute_pool._idle
+        api.CANCEL_SEARCH.call(cluster.admin, search_id=search_id)
+        wait_until(lambda: not worker.is_reusable)

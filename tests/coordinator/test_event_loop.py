@@ -67,8 +67,10 @@ def test_descriptor_of_a_closed_client_can_become_a_peer(sockets):
     assert all(names.count("peer") == 1 and clients.index(waiting) not in names for names in iterations)
 
 
-def test_time_in_the_backlog_is_no_silence_of_a_site(sockets, monkeypatch):
-    async def run_for_a_minute():
+def run_clock_for_a_minute(loop, monkeypatch):
+    """Return the seconds that the sites' clock has counted."""
+
+    async def tick_clock():
         ticking = asyncio.create_task(clock.tick_continuously())
         for now in range(600):
             fake_time.monotonic = lambda now=now: now / 10
@@ -78,7 +80,26 @@ def test_time_in_the_backlog_is_no_silence_of_a_site(sockets, monkeypatch):
 
     monkeypatch.setattr(running_clock, "time", fake_time := SimpleNamespace(monotonic=lambda: 0))
     monkeypatch.setattr(running_clock, "_TICK_INTERVAL", 0)
-    monkeypatch.setattr(sockets.loop, "get_backlog_time", lambda: 1)
     clock = running_clock.RunningClock()
-    sockets.loop.run_until_complete(run_for_a_minute())
-    assert clock.get_time() == pytest.approx(1 + running_clock.MAX_STEP, abs=0.11)
+    loop.run_until_complete(tick_clock())
+    return clock.get_time()
+
+
+def test_time_in_the_backlog_is_no_silence_of_a_site(sockets, monkeypatch):
+    monkeypatch.setattr(sockets.loop, "get_idle_time", lambda: math.inf)
+    monkeypatch.setattr(sockets.loop, "get_backlog_time", lambda: 1)
+    seconds = run_clock_for_a_minute(sockets.loop, monkeypatch)
+    assert seconds == pytest.approx(1 + running_clock.MAX_STEP, abs=0.11)
+
+
+def test_loop_that_is_never_idle_counts_a_sixth_of_the_time_as_silence(sockets, monkeypatch):
+    """Its iterations are short, but a new connection's request can need a hundred of them."""
+    assert run_clock_for_a_minute(sockets.loop, monkeypatch) == pytest.approx(10, abs=1)
+
+
+def test_loop_is_idle_only_while_no_socket_is_ready(sockets):
+    sockets.loop.run_until_complete(asyncio.sleep(1))
+    idle_time = sockets.loop.get_idle_time()
+    sockets.add_socket("client")
+    sockets.loop.run_until_complete(asyncio.sleep(0.05))
+    assert sockets.loop.get_idle_time() == idle_time > 0

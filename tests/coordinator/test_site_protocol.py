@@ -224,7 +224,6 @@ def test_leader_of_many_sites_asks_for_longer_polls(cluster, create_site, monkey
     assert get_poll_duration() == messages.MAX_POLL_DURATION
 
 
-@pytest.mark.xfail(strict=True, reason="only polls, heartbeats and chunks show that a site is connected")
 def test_site_whose_charge_arrives_while_its_polls_time_out_is_connected(cluster, create_site):
     site = create_site()
     site.send_offer()

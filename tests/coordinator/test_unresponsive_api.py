@@ -1,8 +1,10 @@
 """A replica whose log runs, but whose API serves nobody."""
 
+import asyncio
 import collections
 import contextlib
 import socket
+import time
 
 import httpx
 import pytest
@@ -80,8 +82,8 @@ def test_leader_that_serves_many_clients_is_kept_although_probes_time_out(cluste
         patch.setattr(leader.api_load, "is_busy", lambda now: True)
         wait_until(lambda: all(node.store.log.is_api_busy(leader_id) for node in followers))
         monkeypatch.setattr(api_monitor, "_send_probe", fail_at_leader)
-        # The probes of two followers for at least 5 s.
-        wait_until(lambda: probe_counts[leader.settings.address.api_port] > 20)
+        # The probes of two followers and of the leader for at least 5 s.
+        wait_until(lambda: probe_counts[leader.settings.address.api_port] > 25)
         assert leader.is_leading
     wait_until(lambda: not leader.is_leading)
 
@@ -105,13 +107,52 @@ def test_leader_that_serves_many_clients_is_replaced_if_its_port_refuses_connect
     wait_until(lambda: "its API port does not respond" in api.GET_CLUSTER.call(cluster.admin).detail)
 
 
-@pytest.mark.xfail(strict=True, reason="a request rate that loads no replica excuses any slow probe")
-def test_replica_with_40_idle_sites_and_a_health_check_is_not_busy():
+@pytest.mark.parametrize("has_tcp_connection", [False, True])
+def test_leader_whose_port_stalls_is_kept_only_while_it_is_backlogged(
+    cluster, monkeypatch, has_tcp_connection
+):
+    """A full listen backlog admits no TCP connection. A stalling proxy admits all, and forwards nothing."""
+    leader, open_connection = cluster.nodes[leader_id := cluster.find_leader_id()], asyncio.open_connection
+    followers, stalled_ports = [node for node in cluster.nodes.values() if node is not leader], []
+
+    async def connect_to_proxy(host, port, **options):
+        if port == leader.settings.address.api_port:
+            stalled_ports.append(port := proxy.getsockname()[1])
+            if not has_tcp_connection:
+                await asyncio.Event().wait()
+        return await open_connection(host, port, **options)
+
+    monkeypatch.setattr(leader.api_load, "is_busy", lambda now: True)
+    monkeypatch.setattr(leader.api_load, "is_backlogged", lambda now: True)
+    wait_until(lambda: all(node.store.log.is_api_backlogged(leader_id) for node in followers))
+    with socket.create_server((HOST, 0), backlog=1000) as proxy:
+        monkeypatch.setattr(asyncio, "open_connection", connect_to_proxy)
+        # The probes of two followers and of the leader for at least 5 s.
+        wait_until(lambda: len(stalled_ports) > 15)
+        assert leader.is_leading
+        monkeypatch.setattr(leader.api_load, "is_backlogged", lambda now: False)
+        wait_until(lambda: not leader.is_leading)
+
+
+def test_busy_replica_that_is_slow_to_serve_its_own_probe_is_backlogged(tmp_path, monkeypatch):
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        load = cluster.nodes["replica-1"].api_load
+        assert not load.is_backlogged(time.monotonic())
+        monkeypatch.setattr(server._HttpProtocol, "data_received", lambda protocol, data: None)
+        monkeypatch.setattr(load, "is_busy", lambda now: True)
+        wait_until(lambda: load.is_backlogged(time.monotonic()))
+
+
+@pytest.mark.parametrize(
+    ("started_at", "ended_at", "is_backlogged"),
+    [(9, 9.1, False), (9.9, None, False), (9, None, True), (7, 8, True), (5, 6, False)],
+)
+def test_replica_is_backlogged_only_after_a_slow_local_probe(started_at, ended_at, is_backlogged):
     load = ApiLoad()
-    for index in range(400):
-        load.record_response(200, index / 40)
-    load.record_connection(9)
-    assert not load.is_busy(10)
+    load.record_local_probe_start(started_at)
+    if ended_at:
+        load.record_local_probe_end(ended_at)
+    assert load.is_backlogged(10) == is_backlogged
 
 
 @pytest.mark.parametrize(

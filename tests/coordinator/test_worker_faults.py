@@ -13,6 +13,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.coordinator import retries
 from fedcausal.coordinator.workers import liveness, messages, pool
 from fedcausal.coordinator.workers.forked_worker import ForkedWorker
+from fedcausal.coordinator.workers.forking_pool import ForkingPool
 from testbed.coordinator_cluster import wait_until
 from tests.coordinator.test_replicas import run_command
 from tests.coordinator.test_roster_life_cycle import check_graph
@@ -65,6 +66,58 @@ def test_task_fails_if_its_fork_has_exited_and_another_process_holds_the_connect
     connection.setblocking(False)
     with inherited_connection, pytest.raises(messages.WorkerStarvedError, match="did not run"):
         asyncio.run(run_task(connection))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="start times are read from /proc")
+def test_process_that_reuses_the_id_of_a_fork_is_neither_watched_nor_signalled(monkeypatch):
+    async def run_task(connection):
+        worker = ForkedWorker(process.pid, connection)
+        # The fork that had this id started earlier.
+        worker._process._start_time = "0"
+        try:
+            async with asyncio.timeout(30):
+                await worker.run_task(messages.ForkReader("", None), None, 100)
+        finally:
+            worker.stop()
+
+    monkeypatch.setattr(liveness, "CHECK_INTERVAL", 0.01)
+    connection, inherited_connection = socket.socketpair()
+    connection.setblocking(False)
+    command = [sys.executable, "-c", "import time\nwhile True: time.sleep(0.001)"]
+    with inherited_connection, subprocess.Popen(command) as process:
+        try:
+            with pytest.raises(messages.WorkerStarvedError, match="did not run"):
+                asyncio.run(run_task(connection))
+        finally:
+            process.terminate()
+    assert process.returncode == -signal.SIGTERM
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux forks workers")
+def test_read_waits_neither_for_the_fork_of_another_worker_nor_long_for_a_stopped_one():
+    class StalledWorker:
+        is_reusable, started_at = True, 0.0
+
+        async def run_task(self, task, handle_call, check_count):
+            check_counts.append(check_count)
+            await is_released.wait()
+            raise messages.WorkerStarvedError("did not run")
+
+    async def fork_workers():
+        workers = ForkingPool(1, 0)
+        workers._idle, workers._official = [StalledWorker()], (StalledWorker(), "roster")
+        export = asyncio.create_task(workers._take_worker(messages.ForkReader("", None), None))
+        await asyncio.sleep(0)
+        assert await asyncio.wait_for(workers.fork_official_worker("roster", None), 10) is None
+        export.cancel()
+        await asyncio.wait([export])
+        is_released.set()
+        workers._idle = [workers._official[0]]
+        assert await workers.fork_official_worker("roster", None) is None
+
+    check_counts, is_released = [], asyncio.Event()
+    asyncio.run(fork_workers())
+    assert check_counts == [10, 2]
 
 
 def test_lack_of_memory_pauses_a_search_and_no_worker_is_reused(cluster, create_site, monkeypatch):

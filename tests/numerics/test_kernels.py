@@ -123,3 +123,27 @@ def test_kernel_runs_when_its_cache_file_cannot_be_written(tmp_path):
 
     assert run_callers(tmp_path, code=code) == [(21, 1, 1.5)]
     assert run_callers(tmp_path, code="print(compute_value(0.25))") == [(21, 0, 1.5)]
+
+
+INTERRUPTED_COMPILATION = """
+import signal, sys
+from numba.core.codegen import JITCodeLibrary
+
+def interrupt_callback(*arguments):
+    signal.raise_signal(signal.SIGINT)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+JITCodeLibrary._object_compiled_hook = interrupt_callback
+try:
+    import sample.caller
+except KeyboardInterrupt:
+    sys.exit(130)
+"""
+
+
+def test_interrupt_in_a_callback_of_llvm_ends_the_program_without_a_traceback(tmp_path):
+    write_package(tmp_path)
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    command = [sys.executable, "-c", INTERRUPTED_COMPILATION]
+    result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert (result.returncode, result.stdout, result.stderr) == (130, "", "")

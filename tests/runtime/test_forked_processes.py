@@ -1,14 +1,17 @@
 """A child that dies, stalls or raises never changes the results."""
 
+import multiprocessing
 import os
 import signal
 import subprocess
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
 
+from fedcausal.runtime import forked_processes
 from fedcausal.runtime.forked_processes import ForkedMap
 
 
@@ -57,6 +60,32 @@ def test_caller_computes_the_items_if_children_inherit_a_held_lock():
     with ForkedMap(square_item, range(4), 2, stall_timeout=1) as computing:
         lock.release()
         assert computing.collect_results() == [0, 1, 4, 9]
+
+
+def test_stopped_child_is_killed_and_a_slow_one_is_not(tmp_path, monkeypatch):
+    caller_id, timeouts, wait, marker_path = os.getpid(), [], forked_processes.wait, tmp_path / "killed"
+
+    def record_wait(sentinels, timeout):
+        timeouts.append(timeout)
+        return wait(sentinels, timeout)
+
+    def get_process_id(item):
+        if os.getpid() != caller_id and item == "stopped":
+            os.kill(os.getpid(), signal.SIGSTOP)
+        while os.getpid() != caller_id and not marker_path.exists():
+            time.sleep(0.001)
+        return os.getpid()
+
+    def kill_and_release(child):
+        kill(child)
+        marker_path.touch()
+
+    monkeypatch.setattr(forked_processes, "wait", record_wait)
+    kill = multiprocessing.process.BaseProcess.kill
+    monkeypatch.setattr(multiprocessing.process.BaseProcess, "kill", kill_and_release)
+    with ForkedMap(get_process_id, ["stopped", "slow"], 2) as computing:
+        stopped_id, slow_id = computing.collect_results()
+    assert stopped_id == caller_id != slow_id and sum(timeouts) < 30
 
 
 def test_error_is_raised_in_the_caller():

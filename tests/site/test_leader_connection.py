@@ -11,6 +11,7 @@ from fedcausal.api import site_messages as messages
 from fedcausal.site.service.leader_connection import LeaderConnection
 from fedcausal.transport.connection import Credential
 from fedcausal.transport.credentials import create_authority, issue_replica_certificate
+from testbed.coordinator_cluster import wait_until
 
 AUTHORITY = create_authority("test")
 TIMEOUT = 60
@@ -56,6 +57,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
+
+    def do_POST(self):
+        """A paused replica's body is corrupt."""
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.update_state(request_count=self.server.request_count + 1)
+        self.send_response(200)
+        self.send_header("Content-Encoding", "gzip" if self.server.is_paused else "identity")
+        self.send_header("Content-Length", "4")
+        self.end_headers()
+        self.wfile.write(b"body")
 
 
 @pytest.fixture
@@ -122,3 +133,26 @@ def test_close_leaves_a_socket_open_while_another_thread_uses_it(replicas):
         assert future.result(TIMEOUT).text == replica.url
     with pytest.raises(RuntimeError, match="the connection is closed"):
         connection.send_request("GET", "/path")
+
+
+def test_corrupt_response_to_a_heartbeat_is_ignored(replicas):
+    credential = Credential("north", "site", "token", "test", (replicas[0].url,), AUTHORITY.certificate_pem)
+    replicas[0].update_state(is_paused=True)
+    with contextlib.closing(LeaderConnection(credential, 0.0, 1000)) as connection:
+        connection.send_heartbeat(b"poll")
+    assert replicas[0].request_count == 1
+
+
+def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(replicas):
+    leader, follower, _ = replicas
+    urls = (leader.url, follower.url)
+    credential = Credential("north", "site", "token", "test", urls, AUTHORITY.certificate_pem)
+    follower.update_state(leader_url=leader.url)
+    leader.update_state(is_paused=True)
+    with contextlib.closing(LeaderConnection(credential, TIMEOUT, 1000)) as connection:
+        follower.wait_until(lambda: leader.url in follower.known_urls)
+        assert connection.send_request("GET", "/path", response_timeout=1).text == follower.url
+        assert leader.url in connection._list_unreachable_urls()
+        leader.update_state(is_paused=False)
+        connection.send_heartbeat(b"poll")
+        wait_until(lambda: not connection._list_unreachable_urls())

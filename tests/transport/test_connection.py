@@ -208,9 +208,20 @@ from fedcausal.transport.balanced_connection import BalancedConnection, Credenti
 """
 
 
-@pytest.mark.skipif(sys.version_info[:2] == (3, 12), reason="Python 3.12 starts no thread at its exit")
-def test_exit_handler_of_the_program_can_send_requests(start_server):
+# As on Python 3.12.
+THREAD_REFUSAL_SCRIPT = """
+import threading
+
+def refuse_thread(thread):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+
+threading.Thread.start = refuse_thread
+"""
+
+
+@pytest.mark.parametrize("last_lines", ["", THREAD_REFUSAL_SCRIPT], ids=["threads", "no threads"])
+def test_exit_handler_of_the_program_can_send_requests(start_server, last_lines):
     urls = [start_server(200, b"result")[0] for _ in range(2)]
-    command = [sys.executable, "-c", EXIT_HANDLER_SCRIPT, AUTHORITY.certificate_pem, *urls]
+    command = [sys.executable, "-c", EXIT_HANDLER_SCRIPT + last_lines, AUTHORITY.certificate_pem, *urls]
     result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert result.stdout == "result\n", result.stderr

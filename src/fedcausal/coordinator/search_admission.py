@@ -1,4 +1,4 @@
-"""Starts a search only when its memory fits beside that of the running ones."""
+"""Starts a search or a plan round only when its memory fits beside that of the running ones."""
 
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -41,6 +41,10 @@ class SearchAdmission:
         self._waiting: list[_Reservation] = []
         self._running: list[_Reservation] = []
         self._changes = ChangeSignal()
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self._running or self._waiting)
 
     @asynccontextmanager
     async def reserve_memory(self, byte_count: int, is_official: bool) -> AsyncIterator[None]:

@@ -23,11 +23,18 @@ _WAITING_PHASES = ("site_summaries", "site_answers")
 async def preload_engines(services: Services, should_preload: Callable[[], bool]) -> None:
     """No result depends on the worker's caches, so a wrong prediction costs only time."""
     store, checked_key, checked_names, has_all_summaries = services.store, None, None, False
+    preloaded_id = ""
     while True:
         await asyncio.sleep(_CHECK_INTERVAL)
+        search = store.state.searches.get(preloaded_id)
+        if preloaded_id and not (search and search.is_active):
+            # No task of a cancelled or failed search will end its precomputation, or use its engine.
+            if not (search and search.publication):
+                services.compute_pool.stop_idle_workers()
+            preloaded_id = ""
         statuses = (search.status for search in store.state.iterate_active_searches())
         status = next((item for item in statuses if item.progress.phase in _WAITING_PHASES), None)
-        if status is None or status.roster_version or services.compute_pool.is_busy or not should_preload():
+        if status is None or status.roster_version or not _is_idle(services) or not should_preload():
             continue
         digest = store.state.get_plan_holder(status.settings.population_name).plans.digest
         offline_names = {name for name, site in store.state.sites.items() if not site.is_online}
@@ -40,12 +47,20 @@ async def preload_engines(services: Services, should_preload: Callable[[], bool]
         # The next task reports the same error.
         with suppress(FedcausalError):
             prediction = await _predict_roster(services, status, set(pending_names) - offline_names)
-            if prediction and prediction.roster.sites:
+            if not _is_idle(services):
+                checked_key = None
+            elif prediction and prediction.roster.sites:
+                preloaded_id = status.search_id
                 roster, has_all_summaries = prediction
                 # Without a round, the first derivation follows at once.
                 is_next = has_all_summaries and roster.plan and roster.plan.rounds
                 task = messages.LoadEngine(roster, status.settings if is_next else None)
                 await services.compute_pool.prepare_worker(task, services.handle_read_call)
+
+
+def _is_idle(services: Services) -> bool:
+    """Preloading then needs no memory reservation, because the next admitted task takes over its worker."""
+    return services.search_admission.is_idle and not services.compute_pool.is_busy
 
 
 async def _predict_roster(

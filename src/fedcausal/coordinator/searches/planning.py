@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 import msgspec
 
+from fedcausal.coordinator.search_admission import estimate_search_bytes
 from fedcausal.coordinator.searches.signatures import record_signatures
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.dispatch import EncodedQueries
@@ -20,6 +21,7 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.plans import decode_round_content, extend_plan, select_answered_plans
 from fedcausal.protocol.queries import SUMMARY_QUERIES
 from fedcausal.protocol.roster import Plan, PlanRound, Roster, RosterSite
+from fedcausal.protocol.settings import SearchSettings
 
 _ENCODED_SUMMARIES = {key: msgspec.Raw(msgspec.msgpack.encode(item)) for key, item in SUMMARY_QUERIES.items()}
 
@@ -51,10 +53,7 @@ class Planner:
                 return
             # This replica may have started the derivation as a follower.
             content = await (
-                self._services.derivations.pop(sources.version, None)
-                or self._services.compute_pool.run_task(
-                    messages.DeriveRound(sources), self._services.handle_read_call
-                )
+                self._services.derivations.pop(sources.version, None) or self._run_derivation(sources)
             )
             plan = await asyncio.to_thread(lambda: extend_plan(sources, decode_round_content(content)))
             earlier_plans = [
@@ -71,6 +70,14 @@ class Planner:
                 state = PlanState(compute_digest(document), describe_plan_inputs(self._store.state, rounds))
                 command = CommitPlans(state, expected_digest, names, population_name)
                 await self._writer.commit_segments(command, [document, content])
+
+    async def _run_derivation(self, sources: Roster) -> bytes:
+        """It loads the engine of a search. Official graphs rest on every plan, so it has their priority."""
+        services, byte_count = self._services, estimate_search_bytes(sources, SearchSettings())
+        async with services.search_admission.reserve_memory(byte_count, is_official=True):
+            return await services.compute_pool.run_task(
+                messages.DeriveRound(sources), services.handle_read_call
+            )
 
     async def _list_charged_ids(self) -> set[str]:
         """Return the queries that were answered by a cohort which can be in a later roster.
