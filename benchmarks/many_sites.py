@@ -150,7 +150,7 @@ class CopyingSite(ScriptedSite):
                     return status_code, body
                 next_url = headers.get(LEADER_HEADER.lower(), next_url)
             except (OSError, EOFError):
-                print("request failed", method, target[:20], file=sys.stderr)
+                sys.stderr.write(f"request failed: {method} {target[:20]}\n")
                 self.failed_urls.add(url)
             self.url = next_url if self.url == url else self.url
             await asyncio.sleep(0.1)

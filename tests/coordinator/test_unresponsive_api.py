@@ -82,8 +82,8 @@ def test_leader_that_serves_many_clients_is_kept_although_probes_time_out(cluste
         patch.setattr(leader.api_load, "is_busy", lambda now: True)
         wait_until(lambda: all(node.store.log.is_api_busy(leader_id) for node in followers))
         monkeypatch.setattr(api_monitor, "_send_probe", fail_at_leader)
-        # The probes of two followers and of the leader for at least 5 s.
-        wait_until(lambda: probe_counts[leader.settings.address.api_port] > 25)
+        # The probes of two followers for at least 5 s.
+        wait_until(lambda: probe_counts[leader.settings.address.api_port] > 20)
         assert leader.is_leading
     wait_until(lambda: not leader.is_leading)
 
@@ -127,19 +127,19 @@ def test_leader_whose_port_stalls_is_kept_only_while_it_is_backlogged(
     wait_until(lambda: all(node.store.log.is_api_backlogged(leader_id) for node in followers))
     with socket.create_server((HOST, 0), backlog=1000) as proxy:
         monkeypatch.setattr(asyncio, "open_connection", connect_to_proxy)
-        # The probes of two followers and of the leader for at least 5 s.
-        wait_until(lambda: len(stalled_ports) > 15)
+        # The probes of two followers for at least 5 s.
+        wait_until(lambda: len(stalled_ports) > 14)
         assert leader.is_leading
         monkeypatch.setattr(leader.api_load, "is_backlogged", lambda now: False)
         wait_until(lambda: not leader.is_leading)
 
 
-def test_busy_replica_that_is_slow_to_serve_its_own_probe_is_backlogged(tmp_path, monkeypatch):
+def test_active_replica_that_is_slow_to_serve_its_own_probe_is_backlogged(tmp_path, monkeypatch):
     with Cluster(tmp_path, DICTIONARY) as cluster:
         load = cluster.nodes["replica-1"].api_load
         assert not load.is_backlogged(time.monotonic())
         monkeypatch.setattr(server._HttpProtocol, "data_received", lambda protocol, data: None)
-        monkeypatch.setattr(load, "is_busy", lambda now: True)
+        monkeypatch.setattr(load, "is_active", lambda now: True)
         wait_until(lambda: load.is_backlogged(time.monotonic()))
 
 
@@ -147,12 +147,18 @@ def test_busy_replica_that_is_slow_to_serve_its_own_probe_is_backlogged(tmp_path
     ("started_at", "ended_at", "is_backlogged"),
     [(9, 9.1, False), (9.9, None, False), (9, None, True), (7, 8, True), (5, 6, False)],
 )
-def test_replica_is_backlogged_only_after_a_slow_local_probe(started_at, ended_at, is_backlogged):
+def test_replica_that_only_reads_requests_is_busy_only_after_a_slow_local_probe(started_at, ended_at, is_backlogged):
     load = ApiLoad()
     load.record_local_probe_start(started_at)
     if ended_at:
         load.record_local_probe_end(ended_at)
     assert load.is_backlogged(10) == is_backlogged
+    load.record_connection(9)
+    assert not load.is_busy(10)
+    # It has responded to none of these yet.
+    for _ in range(BUSY_RESPONSE_COUNT):
+        load.record_request(9)
+    assert load.is_busy(10) == is_backlogged
 
 
 @pytest.mark.parametrize(

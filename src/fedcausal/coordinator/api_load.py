@@ -19,17 +19,32 @@ class ApiLoad:
         # Infinite unless a probe of the own listener is in progress.
         self._local_probe_started_at = math.inf
         self._response_times: deque[float] = deque([-math.inf], maxlen=BUSY_RESPONSE_COUNT)
+        # Of connections, requests and responses.
+        self._event_times = self._response_times.copy()
 
     def record_connection(self, now: float) -> None:
         self._connected_at = now
+        self._event_times.append(now)
+
+    def record_request(self, now: float) -> None:
+        self._event_times.append(now)
 
     def record_response(self, status_code: int, now: float) -> None:
         if status_code < 400:
             self._response_times.append(now)
+            self._event_times.append(now)
+
+    def is_active(self, now: float) -> bool:
+        return now - self._event_times[0] < MAX_STALL_SECONDS
 
     def is_busy(self, now: float) -> bool:
-        """Connections that were opened earlier can work while the port admits no new one."""
-        return now - min(self._connected_at, self._response_times[0]) < MAX_STALL_SECONDS
+        """Connections that were opened earlier can work while the port admits no new one.
+
+        At the start of a round, a backlogged leader can read requests for seconds before it responds to any.
+        """
+        is_serving = now - self._response_times[0] < MAX_STALL_SECONDS
+        is_working = is_serving or (self.is_active(now) and self.is_backlogged(now))
+        return is_working and now - self._connected_at < MAX_STALL_SECONDS
 
     def record_local_probe_start(self, now: float) -> None:
         self._local_probe_started_at = now

@@ -139,12 +139,12 @@ async def monitor_peer_apis(node: Node) -> None:
 
 
 async def monitor_own_listener(node: Node, host: str, port: int) -> None:
-    """Measure how long a busy replica makes a new connection wait. `host` is the listener's bind address."""
+    """Measure how long an active replica makes a new connection wait. `host` is the listener's bind address."""
     context, load = _create_probe_context(node), node.api_load
     url = httpx.URL(scheme="https", host=host, port=port)
     while True:
         await asyncio.sleep(_LOCAL_PROBE_INTERVAL)
-        if load.is_busy(now := time.monotonic()):
+        if load.is_active(now := time.monotonic()):
             load.record_local_probe_start(now)
             try:
                 with suppress(*_PROBE_ERRORS):

@@ -66,6 +66,7 @@ class _HttpProtocol(HttpToolsProtocol):
 
     def on_headers_complete(self) -> None:
         self._header_byte_count = 0
+        self._node.api_load.record_request(time.monotonic())
         super().on_headers_complete()
 
     def on_body(self, body: bytes) -> None:
