@@ -93,7 +93,7 @@ class CopyingSite(ScriptedSite):
         self.bodies = bodies_by_table.setdefault(table_index, {})
         self.context, self.witness = create_context(credential.authority_pem), self.connection.witness
         self.urls, self.url, self.failed_urls = credential.urls, credential.urls[0], set()
-        self.idle_streams = defaultdict(deque)
+        self.idle_streams, self.durations = defaultdict(deque), {}
         self.poll_duration, self.polled_at, self.next_offer_time = messages.POLL_DURATION, math.inf, 0.0
         self.batch_queue, self.chunk_size = asyncio.Queue(), MAX_WHOLE_BODY_BYTES
 
@@ -139,14 +139,17 @@ class CopyingSite(ScriptedSite):
 
     async def send_request(self, method, target, message=b"", timeout=8.0):
         content = message if isinstance(message, bytes) else messages.encode_message(message)
+        path, started_at = target.partition("?")[0], time.monotonic()
+        timeout = max(timeout * self.poll_duration, min(3 * self.durations.get(path, 0), 16))
         while True:
             next_url = self.urls[(self.urls.index(url := self.url) + 1) % len(self.urls)]
             try:
-                async with asyncio.timeout(timeout * self.poll_duration):
+                async with asyncio.timeout(timeout):
                     status_code, headers, body = await self.send_attempt(url, method, target, content)
                 self.failed_urls.discard(url)
                 if status_code < 500:
                     assert status_code < 400, body
+                    self.durations[path] = time.monotonic() - started_at
                     return status_code, body
                 next_url = headers.get(LEADER_HEADER.lower(), next_url)
             except (OSError, EOFError):

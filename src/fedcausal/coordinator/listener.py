@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 import resource
+import select
 import socket
 import ssl
 from collections.abc import Callable
@@ -43,6 +44,16 @@ def compute_connection_limit() -> int:
     return (
         _MAX_CONNECTION_COUNT if descriptor_limit < 0 else min(descriptor_limit // 2, _MAX_CONNECTION_COUNT)
     )
+
+
+def _is_abandoned(connection: socket.socket) -> bool:
+    """Return whether the client gave up while it waited in the listen backlog.
+
+    Its handshake would delay the waiting clients until they give up too. Only Linux has POLLRDHUP.
+    """
+    poller = select.poll()
+    poller.register(connection, getattr(select, "POLLRDHUP", 0))
+    return bool(poller.poll(0))
 
 
 async def _wait_until_readable(listener: socket.socket) -> None:
@@ -111,7 +122,8 @@ async def accept_connections(
             if len(protocols) >= min(pruned_count * 9 // 8, connection_limit - len(handshakes)):
                 protocols[:] = [protocol for protocol in protocols if not protocol.is_closed()]
                 pruned_count = len(protocols)
-            if len(handshakes) + len(protocols) >= connection_limit and not release_connection():
+            is_full = len(handshakes) + len(protocols) >= connection_limit
+            if _is_abandoned(connection) or (is_full and not release_connection()):
                 connection.close()
             else:
                 handshake = asyncio.create_task(start_connection(connection))

@@ -29,6 +29,8 @@ _MIN_CHECK_INTERVAL = 0.02
 # For each waiting search or fit, and for all together.
 _MAX_CHECK_INTERVAL = 0.5
 _MAX_SHARED_CHECK_INTERVAL = 10.0
+# In a large network the first limit grows, because a check takes up to 1 ms of the event loop for each site.
+_MAX_CHECK_INTERVAL_PER_SITE = 0.01
 # For each waiting search or fit: seconds between its tests of whether the pending sites have answered.
 _POLL_INTERVAL = 0.002
 
@@ -104,7 +106,8 @@ class AnswerCollector:
         The checks of all official searches share a tenth of the event loop's time, and so do all others.
         """
         started_at, counts = time.monotonic(), self._service.waiting_counts
-        interval = min(10 * (started_at - check_started_at), _MAX_CHECK_INTERVAL)
+        max_interval = max(_MAX_CHECK_INTERVAL, _MAX_CHECK_INTERVAL_PER_SITE * len(self.queues))
+        interval = min(10 * (started_at - check_started_at), max_interval)
         counts[self._is_official] += 1
         try:
             await asyncio.sleep(min_interval)
