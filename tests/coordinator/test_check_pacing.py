@@ -44,3 +44,20 @@ def test_waiting_searches_use_a_tenth_of_the_loop_and_delay_no_official_one(monk
     loop.close()
     assert 0.05 < check_counts[False] * CHECK_DURATION / DURATION < 0.15
     assert check_counts[True] > DURATION / 0.25
+
+
+def test_checks_of_500_sites_use_a_tenth_of_the_loop(monkeypatch):
+    loop, durations = VirtualClockLoop(), []
+    monkeypatch.setattr(collection, "time", SimpleNamespace(monotonic=loop.time))
+    service = SimpleNamespace(queues=dict.fromkeys(range(500)), waiting_counts=Counter())
+
+    async def wait_for_site():
+        collector = collection.AnswerCollector(None, service, None, Requester("search", "id", "analyst"))
+        while (started_at := loop.time()) < DURATION:
+            loop.advance_clock(0.3)
+            durations.append(0.3)
+            await collector.wait_for_next_check(started_at, ["absent"])
+
+    loop.run_until_complete(wait_for_site())
+    loop.close()
+    assert 0.05 < sum(durations) / DURATION < 0.15

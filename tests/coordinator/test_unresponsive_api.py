@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import socket
+import sys
 import time
 
 import httpx
@@ -11,7 +12,7 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.api import site_messages
-from fedcausal.coordinator import api_monitor, listener, server
+from fedcausal.coordinator import api_monitor, listener, peer_transport, server
 from fedcausal.coordinator.api_load import BUSY_RESPONSE_COUNT, ApiLoad
 from fedcausal.coordinator.api_monitor import ProbeHistory
 from fedcausal.coordinator.http import routing
@@ -147,7 +148,9 @@ def test_active_replica_that_is_slow_to_serve_its_own_probe_is_backlogged(tmp_pa
     ("started_at", "ended_at", "is_backlogged"),
     [(9, 9.1, False), (9.9, None, False), (9, None, True), (7, 8, True), (5, 6, False)],
 )
-def test_replica_that_only_reads_requests_is_busy_only_after_a_slow_local_probe(started_at, ended_at, is_backlogged):
+def test_replica_that_only_reads_requests_is_busy_only_after_a_slow_local_probe(
+    started_at, ended_at, is_backlogged
+):
     load = ApiLoad()
     load.record_local_probe_start(started_at)
     if ended_at:
@@ -290,3 +293,39 @@ def test_site_that_polls_keeps_a_second_connection_open(tmp_path, monkeypatch):
             *_, earlier_requests, _, requests = [poll_work() for _ in range(10)]
     assert len(protocols) == len(requests) == 2
     assert all(requests[address] is not earlier_requests[address] for address in requests)
+
+
+def test_replica_keeps_the_connections_of_150_simultaneous_requests_to_a_peer(tmp_path, monkeypatch):
+    async def send_requests():
+        url = node.settings.address.url + api.GET_HEALTH.path
+        async with contextlib.AsyncExitStack() as stack:
+            responses = [
+                await stack.enter_async_context(node.peer_client.stream("GET", url)) for _ in range(150)
+            ]
+            ports = {item.extensions["network_stream"].get_extra_info("client_addr")[1] for item in responses}
+            for response in responses:
+                await response.aread()
+        return ports
+
+    monkeypatch.setattr(peer_transport, "_KEEP_ALIVE_TIMEOUT", 600)
+    monkeypatch.setattr(server, "_KEEP_ALIVE_TIMEOUT", 600)
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        node = cluster.nodes["replica-1"]
+        ports = cluster.run_coroutine(send_requests())
+        assert len(ports) == 150 and cluster.run_coroutine(send_requests()) == ports
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has POLLRDHUP")
+def test_connection_that_its_client_has_closed_gets_no_handshake(tmp_path, monkeypatch):
+    async def connect_and_close():
+        """The listener cannot run during this coroutine."""
+        with socket.create_connection((HOST, cluster.addresses[0].api_port)) as connection:
+            connection.send(b"hello")
+
+    with Cluster(tmp_path, DICTIONARY) as cluster:
+        times = []
+        monkeypatch.setattr(cluster.nodes["replica-1"].api_load, "record_connection", times.append)
+        for _ in range(20):
+            cluster.run_coroutine(connect_and_close())
+        api.GET_HEALTH.call(cluster.connect_to("replica-1"))
+        assert 0 < len(times) < 20

@@ -16,6 +16,7 @@ from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
 from fedcausal.coordinator.explanation_parts import ExplanationPeers
 from fedcausal.coordinator.leader import Leader
+from fedcausal.coordinator.peer_transport import PeerTransport
 from fedcausal.coordinator.position_signer import PositionSigner
 from fedcausal.coordinator.read_admission import ReadAdmission
 from fedcausal.coordinator.replica_proofs import ReplicaProofs
@@ -96,9 +97,8 @@ class Node:
         peer_context.check_hostname = False
         # Forwards writes to the leader.
         self.peer_client = httpx.AsyncClient(
-            verify=peer_context,
+            transport=PeerTransport(peer_context),
             timeout=httpx.Timeout(30.0, connect=2.0),
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=100),
             trust_env=False,
         )
         peers = ExplanationPeers(self.peer_client, self.replica_proofs, self._list_remote_peers)
