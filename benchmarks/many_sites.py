@@ -93,7 +93,7 @@ class CopyingSite(ScriptedSite):
         self.bodies = bodies_by_table.setdefault(table_index, {})
         self.context, self.witness = create_context(credential.authority_pem), self.connection.witness
         self.urls, self.url, self.failed_urls = credential.urls, credential.urls[0], set()
-        self.idle_streams, self.durations = defaultdict(deque), {}
+        self.idle_streams, self.durations, self.has_spare_stream = defaultdict(deque), {}, False
         self.poll_duration, self.polled_at, self.next_offer_time = messages.POLL_DURATION, math.inf, 0.0
         self.batch_queue, self.chunk_size = asyncio.Queue(), MAX_WHOLE_BODY_BYTES
 
@@ -174,6 +174,12 @@ class CopyingSite(ScriptedSite):
             )
             update = decode_update((await self.send_request("POST", messages.WORK_PATH, poll, 3.0))[1])
             self.poll_duration = update.poll_duration
+            if not self.has_spare_stream:
+                heartbeat = messages.WorkPoll((), 0, is_heartbeat=True)
+                await asyncio.gather(
+                    *(self.send_request("POST", messages.WORK_PATH, heartbeat) for _ in range(2))
+                )
+                self.has_spare_stream = True
             for batch in update.batches:
                 self.held_batches[batch.batch_id] = batch
                 self.batch_queue.put_nowait(batch)
@@ -278,6 +284,8 @@ def measure_search(cluster, options):
             return all(site.state == "online" and site.cohorts for site in api.LIST_SITES.call(connection))
 
         wait_until(are_sites_online, timeout=120)
+        # The sites open their spare connections.
+        time.sleep(5)
         leader_id = cluster.replicas[api.GET_CLUSTER.call(connection).leader_id].get_pid()
         print(f"The leader's process id is {leader_id}.", flush=True)
         pin_threads(leader_id, options.cores[:2])

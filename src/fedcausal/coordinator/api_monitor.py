@@ -139,7 +139,7 @@ async def monitor_peer_apis(node: Node) -> None:
 
 
 async def monitor_own_listener(node: Node, host: str, port: int) -> None:
-    """Measure how long an active replica makes a new connection wait. `host` is the listener's bind address."""
+    """Measure how long an active replica makes a new connection wait. `host` is its bind address."""
     context, load = _create_probe_context(node), node.api_load
     url = httpx.URL(scheme="https", host=host, port=port)
     while True:
