@@ -31,3 +31,16 @@ one typing error would hide any code. The check takes 0.45-0.64 s of CPU on 2 mi
 - 999 inside a real range (triglycerides, vitamin B12, FEV: the 15 misses), and -1 below counts that start at 0, are not found.
 - Zero is never reported. It is too often a real amount.
 - A code that fills a whole column is not found. A constant gives no edge.
+
+## False refusals of valid columns
+
+An independent test had 63 of 248 random studies refused, nearly all for suspected codes. Its generator was not kept, and a study is refused for any one of up to 39 columns at 15 sites.
+`python -m benchmarks.valid_exports` draws 33 kinds of clinical column without codes or bounds, at 30 to 60,000 rows. No rule was tuned on it.
+
+| Columns | Refused |
+|---|---|
+| 32 kinds, with heaps, caps, detection limits, doses, titres, signed scores and 98% of missing or equal values | 0 of 1,280 |
+| 0 for the untreated, beside doses of 55 with a deviation of 8 | 31 of 40 |
+| All kinds, with 2% of -999; -1; 999; 9999 | 320; 185; 320; 330 of 330 |
+
+The refused kind has the bytes of a diastolic pressure with 0 for "not measured", so only `valid = [0]` or `applies_if` can tell them apart.

@@ -55,3 +55,20 @@ With the default, the sample's release date of 2019-05-25, 4 follow-up times dif
 - Refusing every concept that the vocabulary lacks refused GiBleed, whose trimmed vocabulary has no genders. A demographic concept now gets a warning.
 - A window of 999 days gave a heap at 999, which the site refused as a code for missing values. The horizon is now a valid value of its time column, in every export.
 - In DuckDB, the handwritten query with `x = ANY(list)` did not finish within the 90 s of a trial with 100,000 patients. It uses `list_contains` there.
+
+## Other ways to reach a database
+
+Tried with `site check --sql` on PostgreSQL 15 and 3,000 patients.
+
+| Setting | Result |
+|---|---|
+| PgBouncer 1.18, session or transaction pooling | The same records |
+| PgBouncer, statement pooling | Refused with its message, since the site needs a transaction |
+| A hot standby | The same records. A conflict with recovery during the query is refused with the server's message |
+| Row-level security | The 2,000 rows that the role may see. `row_security = off` would refuse the query, but a policy is also how a hospital removes patients who opted out, so the manual states it |
+| A stalled query | [Ignored signals](bugs/stalled-query-ignores-signals.md) |
+| An unused INTERVAL column | Accepted |
+| A sort of 30 million rows with keys of 64 bytes, in DuckDB's 2 GB | Accepted, in 41 s on 3 busy cores |
+| Two columns `weight` in a subquery | Refused on PostgreSQL. DuckDB itself names the second `weight_1`, which cannot be told from a column of that name |
+
+A full vocabulary was not tried, since it needs a licence from Athena.

@@ -213,3 +213,9 @@ def test_east_asian_names_get_wider_nodes_and_shorter_labels():
         build_document([], extra_variables=["abcd", "収縮期血", "収縮期血圧" * 9])
     )
     assert short.width > 1.3 * latin.width and "…" in long.label and len(long.label) < 20
+
+
+def test_dot_reports_the_undetermined_pairs_that_it_leaves_out():
+    assert export_graph(build_undetermined_document(), "dot").caveats == ()
+    [caveat] = export_graph(build_undetermined_document(), "dot", "absent").caveats
+    assert caveat.startswith("1 unresolved and 1 never-observed pairs are left out")

@@ -1,7 +1,9 @@
 """`site snapshot` and `site check` with --omop and --sql."""
 
 import shutil
+import signal
 import stat
+import subprocess
 import sys
 from datetime import date
 
@@ -15,13 +17,14 @@ from fedcausal.coordinator.searches.steps import SiteView, decide_step
 from fedcausal.evidence.bundle.archive import CohortKey
 from fedcausal.evidence.verification.signature_checks import check_cohorts
 from fedcausal.ingest.omop.study_dictionary import load_dictionary
-from fedcausal.ingest.sources.database import connect_database
+from fedcausal.ingest.sources.database import connect_database, find_dialect
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.ingest.validation.repeats import check_repeated_records
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
 from fedcausal.protocol.roster import Roster, RosterCohort, RosterSite
 from testbed import omop_tables
+from testbed.coordinator_cluster import wait_until
 from testbed.databases import PASSWORD, create_duckdb_file, execute_statements
 from tests.site import test_steward_commands
 from tests.site.test_steward_commands import write_export
@@ -286,3 +289,93 @@ def test_copies_are_refused_if_only_their_times_tell_patients_apart():
         check_repeated_records(
             MemoryTable({name: np.tile(item, 2) for name, item in columns.items()}), (), time_names
         )
+
+
+def test_saved_result_of_a_query_has_the_mapping_of_the_query(site, tmp_path):
+    table = pyarrow.csv.read_csv(write_export(tmp_path / "export.csv"))
+    url = create_duckdb_file(tmp_path / "warehouse.duckdb", {"patients": table})
+    (tmp_path / "query.sql").write_text("SELECT * FROM patients")
+    (tmp_path / "query.mapping.toml").write_text("variables.age.scale = 0.5\n")
+    command = ("site", "check", site.path, "--json")
+    query = (*command, "--sql", tmp_path / "query.sql", "--database", url, "--save-export")
+    direct, saved = (
+        [
+            variable["exact"]
+            for variable in run_command(*arguments, tmp_path / "a.parquet").decode_json()["variables"]
+        ]
+        for arguments in (query, command)
+    )
+    assert direct == saved
+    (tmp_path / "b.mapping.toml").write_text("variables.age.scale = 2\n")
+    assert_refused(run_command(*query, tmp_path / "b.parquet"), "belongs to another export")
+
+
+@pytest.mark.parametrize("other_name", ["stroke_days", "discharge"])
+def test_columns_that_follow_from_a_date_make_no_copies(other_name):
+    generator, count = np.random.default_rng(6), 3000
+    days = generator.integers(0, 1800, count)
+    others = {
+        "stroke_days": np.minimum(1800 - days, generator.geometric(1e-4, count)),
+        "discharge": days + generator.geometric(0.4, count),
+    }
+    columns = {"entry": days.astype(np.float32), other_name: others[other_name].astype(np.float32)}
+    columns |= {name: (generator.random(count) < 0.2).astype(np.uint8) for name in "abcd"}
+    declarations = ["stroke_days"], ["entry", "discharge"]
+    check_repeated_records(MemoryTable(columns), (), *declarations)
+    columns["sbp"] = generator.normal(130, 15, count).round(1).astype(np.float32)
+    copies = MemoryTable({name: np.tile(column, 2) for name, column in columns.items()})
+    with pytest.raises(InputError, match="repeat another record"):
+        check_repeated_records(copies, (), *declarations)
+
+
+def test_follow_up_in_the_future_is_refused(site, study_path, freeze_study, tmp_path):
+    assert freeze_study("--cutoff-date", "2262-06-30").exit_code == 0
+    execute_statements(
+        str(tmp_path / "omop.duckdb"),
+        "UPDATE observation_period SET observation_period_end_date = '9999-12-31'",
+    )
+    assert_refused(freeze_study("--cutoff-date", "2262-06-30"), "6,000 observation periods are in the future")
+    assert freeze_study().exit_code == 0
+
+
+def test_at_sign_in_a_parameter_is_no_password():
+    assert find_dialect("postgresql://db.example.org:5432/cdm?user=steward@server") == "postgres"
+
+
+@pytest.mark.parametrize(("signal_number", "row_index"), [(signal.SIGTERM, 1), (signal.SIGINT, 2000)])
+def test_signal_ends_a_stalled_query_and_leaves_no_file(
+    postgresql_server, site, study_path, tmp_path, signal_number, row_index
+):
+    url, directory = postgresql_server.create_database({}), tmp_path / "exports"
+    directory.mkdir()
+    delay = f"pg_sleep(CASE WHEN i = {row_index} THEN 600 ELSE 0 END)"
+    sql = f"SELECT i AS age, repeat('x', 20000) || {delay}::text FROM generate_series(1, 3000) AS i"
+    (tmp_path / "query.sql").write_text(sql)
+    options = ["--sql", tmp_path / "query.sql", "--database", url, "--save-export", directory / "a.parquet"]
+    sleepers = "FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()"
+
+    def is_stalled():
+        with connect_database(url) as database:
+            return database.fetch_rows(f"SELECT pid {sleepers}")
+
+    command = [
+        sys.executable,
+        "-m",
+        "fedcausal.cli.main",
+        "site",
+        "check",
+        site.path,
+        "--dictionary",
+        study_path,
+    ]
+    process = subprocess.Popen(
+        [*command, *options], preexec_fn=lambda: signal.signal(signal_number, signal.SIG_DFL)
+    )
+    try:
+        wait_until(is_stalled, 120)
+        process.send_signal(signal_number)
+        assert process.wait(60) != 0
+    finally:
+        process.kill()
+        execute_statements(url, f"SELECT pg_terminate_backend(pid) {sleepers}")
+    assert list(directory.iterdir()) == []

@@ -60,3 +60,30 @@ def test_study_file_declares_a_cut_point_of_the_index_date(tmp_path):
     )
     dictionary = load_dictionary(write_files(tmp_path, {"study.toml": study}))
     assert dictionary.get_cut_points("entry") == (parse_day("2020-03-01"),)
+
+
+@pytest.mark.parametrize(
+    ("date_format", "intact", "altered", "expected"),
+    [
+        ("%Y.%m", pa.array([2024.01]), pa.array([2024.10]), "2024-01-01"),
+        ("%Y.%m", pa.array(["2024.10"]), pa.array(["2024.1"]), "2024-10-01"),
+        ("%Y%m%d", pa.array([20200115.0]), pa.array([20200115.0], pa.float32()), "2020-01-15"),
+    ],
+)
+def test_date_that_lost_digits_as_a_number_is_refused(tmp_path, date_format, intact, altered, expected):
+    write_files(tmp_path, {"site.mapping.toml": f'variables.day.date_format = "{date_format}"'})
+    pq.write_table(pa.table({"day": intact}), path := tmp_path / "site.parquet")
+    assert read_days(path) == [expected]
+    pq.write_table(pa.table({"day": altered}), path)
+    with pytest.raises(InputError, match="row 1, column 'day'"):
+        read_days(path)
+
+
+def test_negative_follow_up_time_is_clipped_only_by_its_own_policy(tmp_path):
+    files = {"site.csv": "stroke,days\n1,-30\n0,90\n", "site.mapping.toml": 'out_of_bounds = "clip"'}
+    path = write_files(tmp_path, files | {"variables.csv": "name,type,time,horizon\nstroke,event,days,365\n"})
+    dictionary = load_dictionary(tmp_path / "variables.csv")
+    with pytest.raises(InputError, match="'-30' is below the lower bound 0"):
+        load_table(open_source(path, dictionary))
+    write_files(tmp_path, {"site.mapping.toml": 'variables.days.out_of_bounds = "clip"'})
+    assert load_table(open_source(path, dictionary)).columns["days"].tolist() == [0, 90]

@@ -114,7 +114,7 @@ def map_groups(prefixes, text="group\nG58\n", codes=""):
             {"a.csv": 'age,note\n40,"a\n50,b\n\n(2 rows affected)\n'},
             "line 2, column 'note': a quote is never",
         ),
-        ({"a.csv": 'age,note\n40,"a\n50,b\nend'}, "line 2: a quote is never"),
+        ({"a.csv": 'age,note\n40,"a\n50,b\nend'}, "line 2, column 'note': a quote is never"),
         ({"a.csv": 'age,note\n40,"a, b\n50,c\n60,"d"\n'}, "line 2, column 'note': a quote is never"),
         (
             {"a.csv": 'age,note,dose\n40,"a\nb,1\n50,c,2\n60,"d",3\n'},

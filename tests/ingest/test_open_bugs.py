@@ -57,11 +57,8 @@ def test_real_nine_after_a_gap_is_accepted(tmp_path):
         assert max(read_export(path)["dose"]) == 9
 
 
-@mark_open_bug("the checksum of `sum` is an unknown form, and a .rowcount may not count the header")
-@pytest.mark.parametrize(
-    ("name", "text"), [("a.csv.sum", "44876     1 a.csv\n"), ("a.rowcount", "4\n")], ids=["sum", "wc"]
-)
-def test_intact_export_is_accepted_beside_the_output_of_sum_or_wc(tmp_path, name, text):
-    path = write_files(tmp_path, {"a.csv": CONTENT, name: text})
-    with forbid_input_error(name):
+@mark_open_bug("the files equal those of an export that has lost one row")
+def test_intact_export_is_accepted_beside_a_row_count_that_includes_the_header(tmp_path):
+    path = write_files(tmp_path, {"a.csv": CONTENT, "a.rowcount": "4\n"})
+    with forbid_input_error("a.rowcount"):
         assert read_export(path)["age"] == [40, 50, 60]

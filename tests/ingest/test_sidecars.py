@@ -40,6 +40,8 @@ SIDECARS = {
     "powershell_list": ("checksums.txt", f"Algorithm : MD5\nHash      : {MD5}\nPath      : C:\\out\\a.csv\n"),
     "powershell_csv": ("checksums.csv", f'"Algorithm","Hash","Path"\n"SHA256","{SHA256}","C:\\out\\a.csv"\n'),
     "cksum": ("a.csv.cksum", "3976724818 24 a.csv\n"),
+    "bsd_sum": ("a.csv.sum", "44876     1 a.csv\n"),
+    "system_v_sum": ("a.csv.sum", "1397 1 a.csv\n"),
     "sfv": ("a.sfv", f"; Comment\na.csv {zlib.crc32(CONTENT):08X}\n"),
     "hadoop": (
         ".a.csv.crc",

@@ -276,3 +276,18 @@ def test_process_exits_cleanly_while_the_parser_reads_ahead(tmp_path, invalid_ro
     command = [sys.executable, "-m", "fedcausal.cli.main", "reference", tmp_path, "-o", tmp_path / "results"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=300)
     assert result.returncode == 2 and "line 2" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("line_end", ["\r\n", "\r\r\n", "\n", "\r"])
+@pytest.mark.parametrize("note", ["", '"a\nb ""c""\r\nd"'])
+def test_rows_do_not_depend_on_the_boundaries_of_blocks(tmp_path, monkeypatch, line_end, note):
+    text = line_end.join(["age,note", *(f"{age},{note * (age % 2)}" for age in range(1, 100)), ""])
+    for block_size in range(64, 104):
+        monkeypatch.setattr("fedcausal.ingest.sources.csv_batches._BLOCK_SIZE", block_size)
+        assert load_table(open_text(tmp_path, text)).columns["age"].tolist() == list(range(1, 100))
+
+
+def test_quote_that_stays_open_over_several_blocks_is_located(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedcausal.ingest.sources.csv_batches._BLOCK_SIZE", 64)
+    with pytest.raises(DataError, match="line 3: a quote is never closed, or the row is longer"):
+        load_table(open_text(tmp_path, 'age,note\n40,a\n50,"b\n' + "60,c\n" * 100))

@@ -98,6 +98,8 @@ def main() -> None:
     """The entry point. It changes the whole process; a caller with other work uses `run_app`."""
     # Commands run their own threads. Those of BLAS only spin on the small matrices that are left to it.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    # An ignored SIGCHLD is inherited. `multiprocessing` then takes every child for alive, and waits for ever.
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     try:
         run_app()
     finally:

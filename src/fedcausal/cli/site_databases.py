@@ -1,5 +1,7 @@
 """The options of `site check` and `site snapshot` that read a database in place of a file."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import astuple, dataclass
 from datetime import date, datetime
 from pathlib import Path
@@ -136,7 +138,9 @@ def print_study_sql(options: SourceOptions) -> None:
     typer.echo(f"{header}\n{sql};".encode())
 
 
-def run_sql_file(options: SourceOptions) -> "QuerySource":
+def run_sql_file(
+    options: SourceOptions, dictionary: "Dictionary", mapping: "SiteMapping", mapping_path: Path | None
+) -> "QuerySource":
     from fedcausal.ingest.sources.database import connect_database
     from fedcausal.ingest.sources.query_source import QuerySource
     from fedcausal.protocol.files import read_input
@@ -146,24 +150,46 @@ def run_sql_file(options: SourceOptions) -> "QuerySource":
         sql = read_input(options.sql_path).decode("utf-8-sig")
     except UnicodeError as error:
         raise InputError(f"{options.sql_path} is not UTF-8 text") from error
-    with connect_database(options.database_url) as database:
+    content = mapping_path.read_bytes() if mapping_path else b""
+    with (
+        _save_mapping(options.export_path, dictionary, mapping, content),
+        connect_database(options.database_url) as database,
+    ):
         query = database.select_single_statement(sql, str(options.sql_path))
         with database.run_query(query) as batches:
             return QuerySource(options.sql_path, batches, options.export_path)
+
+
+@contextmanager
+def _save_mapping(
+    export_path: Path | None, dictionary: "Dictionary", mapping: "SiteMapping", content: bytes
+) -> Iterator[Path | None]:
+    """Let `export_path` be read with `mapping`, whose file has `content`. Yield the path of that copy."""
+    from fedcausal.ingest.mapping.mapping_file import get_mapping_path, read_mapping
+    from fedcausal.protocol.files import write_atomically
+
+    path = get_mapping_path(export_path) if export_path else None
+    if path and path.exists() and read_mapping(path, dictionary) != mapping:
+        raise InputError(
+            f"{path} belongs to another export, and would apply to {export_path}; "
+            "give --save-export another name"
+        )
+    yield path
+    if path and content and not path.exists():
+        write_atomically(path, content)
 
 
 def open_omop_source(
     options: SourceOptions, dictionary: "Dictionary", mapping_path: Path | None
 ) -> tuple["MappedSource", Path | None]:
     """Also return the mapping file with which a recovery can read the saved export."""
-    from fedcausal.ingest.mapping.mapping_file import get_mapping_path, read_mapping
+    from fedcausal.ingest.mapping.mapping_file import get_mapping_path
     from fedcausal.ingest.omop.extract import extract_study
     from fedcausal.ingest.omop.study_dictionary import PATIENT_ID_COLUMN, check_study
     from fedcausal.ingest.omop.study_file import read_study
     from fedcausal.ingest.sources.database import connect_database
     from fedcausal.ingest.sources.source import map_source
     from fedcausal.protocol.extraction import describe_extraction
-    from fedcausal.protocol.files import write_atomically
 
     assert options.data and options.omop.url
     study, cutoff_date = read_study(options.data), options.omop.cutoff_date
@@ -173,20 +199,13 @@ def open_omop_source(
     if mapping_path is None and get_mapping_path(options.data).exists():
         mapping_path = get_mapping_path(options.data)
     mapping = _read_omop_mapping(mapping_path, dictionary)
-    saved_path = get_mapping_path(options.export_path) if options.export_path else None
-    if saved_path and saved_path.exists() and read_mapping(saved_path, dictionary) != mapping:
-        raise InputError(
-            f"{saved_path} belongs to another export, and would apply to {options.export_path}; "
-            "give --save-export another name"
-        )
-    with connect_database(options.omop.url) as database:
+    content = mapping_path.read_bytes() if mapping_path else f'patient_id = "{PATIENT_ID_COLUMN}"\n'.encode()
+    with (
+        _save_mapping(options.export_path, dictionary, mapping, content) as saved_path,
+        connect_database(options.omop.url) as database,
+    ):
         locations = options.omop.build_locations()
         export = extract_study(database, study, options.data, locations, cutoff_date, options.export_path)
-    if saved_path and not saved_path.exists():
-        content = (
-            mapping_path.read_bytes() if mapping_path else f'patient_id = "{PATIENT_ID_COLUMN}"\n'.encode()
-        )
-        write_atomically(saved_path, content)
     mapping_path = mapping_path or saved_path
     assert export.source.provenance.extraction
     print_line(f"Extracted with {describe_extraction(export.source.provenance.extraction)}.", stderr=True)

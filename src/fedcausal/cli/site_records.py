@@ -255,7 +255,8 @@ def _open_source(
     mapping_path = mapping_path or _find_mapping(directory, options.path)
     mapping = read_mapping(mapping_path, dictionary) if mapping_path else SiteMapping()
     if options.sql_path:
-        source = map_source(site_databases.run_sql_file(options), dictionary, mapping)
+        result = site_databases.run_sql_file(options, dictionary, mapping, mapping_path)
+        source = map_source(result, dictionary, mapping)
     else:
         source = open_source(options.path, dictionary, mapping)
     print_line(f"Mapping file: {mapping_path or 'none'}", stderr=True)

@@ -27,7 +27,7 @@ def export_graph(
         if value not in get_args(choices):
             raise InputError(f"{value!r} is not one of {', '.join(get_args(choices))}")
     caveats = []
-    if export_format in _TWO_STATE_FORMATS:
+    if export_format in _TWO_STATE_FORMATS or (export_format, undetermined_as) == ("dot", "absent"):
         caveats += _describe_undetermined(graph, export_format, undetermined_as)
     if export_format in _MATRIX_FORMATS and any(edge.support is not None for edge in graph.edges):
         caveats.append(f"{export_format} is a matrix of marks, without their support. The csv format has it.")
@@ -81,8 +81,9 @@ def _describe_undetermined(graph: GraphDocument, export_format: str, undetermine
         "edge": "written as edges, because a missing edge would claim that they are separated",
         "absent": "left out, so a reader will take them for separated",
     }[undetermined_as]
+    cause = f"{export_format} has no state between adjacent and separated: "
     return [
-        f"{export_format} has no state between adjacent and separated: {unresolved_count} unresolved and "
+        f"{cause if export_format in _TWO_STATE_FORMATS else ''}{unresolved_count} unresolved and "
         f"{len(graph.never_observed)} never-observed pairs are {outcome}. The csv format lists them."
     ]
 

@@ -11,6 +11,8 @@ from typing import IO
 
 from fedcausal.protocol.errors import InputError
 
+_DEVICE_DIRECTORIES = (Path("/dev"), Path("/dev/fd"))
+
 
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
@@ -31,16 +33,20 @@ def create_directory(directory: Path, mode: int = 0o777) -> None:
         sync_directory(parent)
 
 
+def _write_content(file: IO[bytes], content: bytes | IO[bytes]) -> None:
+    if isinstance(content, bytes | bytearray | memoryview):
+        file.write(content)
+    else:
+        content.seek(0)
+        shutil.copyfileobj(content, file)
+
+
 def write_atomically(path: Path, content: bytes | IO[bytes], mode: int = 0o644) -> None:
     """After a crash, `path` holds either its previous content or all of `content`."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.", suffix=".tmp")
     try:
         with open(descriptor, "wb") as file:
-            if isinstance(content, bytes | bytearray | memoryview):
-                file.write(content)
-            else:
-                content.seek(0)
-                shutil.copyfileobj(content, file)
+            _write_content(file, content)
             file.flush()
             os.fchmod(descriptor, mode)
             os.fsync(descriptor)
@@ -76,7 +82,11 @@ def open_download_file(path: Path) -> Iterator[IO[bytes]]:
 
 
 def write_output(path: Path, content: bytes | IO[bytes]) -> None:
+    """A pipe, a device or a descriptor's link such as /dev/stdout is written to, and never replaced."""
     try:
+        if path.exists() and (not path.is_file() or path.parent in _DEVICE_DIRECTORIES):
+            with path.open("ab") as file:
+                return _write_content(file, content)
         create_directory(path.parent)
         write_atomically(path, content)
     except OSError as error:

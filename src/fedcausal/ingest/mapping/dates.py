@@ -24,6 +24,7 @@ from fedcausal.ingest.mapping.conversion import (
 )
 from fedcausal.ingest.mapping.mapping_file import VariableMapping
 from fedcausal.ingest.mapping.plain_columns import PlainRule
+from fedcausal.ingest.mapping.short_numbers import count_significand_bits
 from fedcausal.ingest.table import Column
 from fedcausal.protocol.dictionary import Variable
 from fedcausal.protocol.dictionary_types import DATE_ORIGIN, format_day, parse_day
@@ -34,6 +35,8 @@ _CACHED_TEXT_COUNT = 1 << 16
 # A time of day after an ISO date. Removing it leaves the local day, and few distinct texts.
 _TIME_SUFFIX = r"^(\s*[0-9]{4}-[0-9]{2}-[0-9]{2})[ T][0-9]{1,2}:[0-9]{2}.*$"
 _ADJACENT_FIELDS = re.compile(r"(?:%[YymdjHMS]){2,}")
+# After the point of a format that resembles a number: 2024.1 can be 2024.10 without its trailing zero.
+_FRACTION_FIELDS = re.compile(r"(?:%[Yymdj])+(\.(?:%[Yymdj])+)")
 # In nanoseconds this is the year 2261. In any other unit it is far beyond every real date.
 _MAX_TYPE_FRACTION = 0.999
 _ADVICE = 'export it as YYYY-MM-DD, or set `date_format` in the mapping file, as in "%d/%m/%Y"'
@@ -44,8 +47,8 @@ class DateConverter:
 
     plain_rule: PlainRule | None = None
 
-    def __init__(self, variable: Variable, mapping: VariableMapping) -> None:
-        self._variable, self._mapping = variable, mapping
+    def __init__(self, variable: Variable, mapping: VariableMapping, stored_bit_count: int) -> None:
+        self._variable, self._mapping, self._stored_bit_count = variable, mapping, stored_bit_count
         missing_texts = list(map(format_value, mapping.missing))
         self._missing_texts = {*MISSING_SPELLINGS, "nat", *map(fold_text, missing_texts)}
         self._missing_days = []
@@ -63,6 +66,7 @@ class DateConverter:
             days = self._convert_typed_dates(array.cast(value_type))
         elif is_text_type(value_type) or (is_number_type(value_type) and self._mapping.date_format):
             days = self._parse_texts(array)
+            self._check_precision(array, days)
         else:
             detail = f"its type is {array.type}, whose origin and unit as a date are unknown; {_ADVICE}"
             raise InvalidValueError(None, "the wrong type", detail)
@@ -80,6 +84,16 @@ class DateConverter:
                 raise InvalidValueError(int(is_infinite.argmax()), "an infinite value", detail)
             days = np.where(is_infinite, np.nan, days)
         return days
+
+    def _check_precision(self, array: pa.Array, days: Column) -> None:
+        """A float32 holds 20260115 as 20260116, which is a date too."""
+        if bit_count := count_significand_bits(array.type, self._stored_bit_count):
+            numbers = array.cast(pa.float64()).to_numpy(zero_copy_only=False)
+            if (is_rounded := (numbers > 2**bit_count) & ~np.isnan(days)).any():
+                detail = (
+                    f"its float is exact only up to {2**bit_count}; export the date as text or an integer"
+                )
+                raise InvalidValueError(int(is_rounded.argmax()), "a rounded date", detail)
 
     def _parse_texts(self, array: pa.Array) -> Column:
         texts = array
@@ -117,9 +131,10 @@ class DateConverter:
             text = text.zfill(len(DATE_ORIGIN.strftime(date_format)))
         with suppress(ValueError):
             parsed = datetime.strptime(text, date_format)
-            if all(
-                _format_fields(parsed, fields) in text for fields in _ADJACENT_FIELDS.findall(date_format)
-            ):
+            padded_fields = _ADJACENT_FIELDS.findall(date_format)
+            if fraction := _FRACTION_FIELDS.fullmatch(date_format):
+                padded_fields.append(fraction[1])
+            if all(_format_fields(parsed, fields) in text for fields in padded_fields):
                 return (parsed.date() - DATE_ORIGIN).days
         raise ValueError(f"does not have the date_format {date_format!r}")
 

@@ -47,7 +47,7 @@ def extract_study(
     )
     warnings, pivot = _check_concepts(database, study, locations), Pivot(study)
     database.prefer_table_scans()
-    check_tables(database, study, locations)
+    check_tables(database, study, locations, extraction.cutoff_date)
     with database.run_query(
         compile_study(study, extraction.cutoff_date, locations, database.dialect)
     ) as rows:

@@ -1,5 +1,7 @@
 """The rules of the OMOP Common Data Model that the compiled query relies on."""
 
+from datetime import date
+
 from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.omop.query import TableLocations, translate_query
 from fedcausal.ingest.omop.study_file import Demographic, Study
@@ -21,7 +23,7 @@ _RULES = {
 }
 
 
-def check_tables(database: Database, study: Study, locations: TableLocations) -> None:
+def check_tables(database: Database, study: Study, locations: TableLocations, cutoff_date: date) -> None:
     """Raise DataError with the first rule that is broken, and the number of rows that break it."""
 
     def count_rows(template: str) -> int:
@@ -31,6 +33,13 @@ def check_tables(database: Database, study: Study, locations: TableLocations) ->
     for rule, template in _RULES.items():
         if count := count_rows(template):
             raise DataError(f"{count:,} rows break this rule of the OMOP Common Data Model: {rule}")
+    if cutoff_date > (today := date.today()) and (
+        count := count_rows(f"SELECT COUNT(*) FROM observation_period WHERE {_END} > CAST('{today}' AS DATE)")
+    ):
+        raise DataError(
+            f"the cut-off date {cutoff_date} and {count:,} observation periods are in the future, "
+            "so follow-up would include days without records; pass the last day of the data as --cutoff-date"
+        )
     items = (
         study.cohort.index,
         *(item for item in study.variables.values() if type(item) is not Demographic),

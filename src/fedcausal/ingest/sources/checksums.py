@@ -7,6 +7,11 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
+from fedcausal.numerics.compilation import compile_kernel
+
 HADOOP_MAGIC = b"crc\0"
 # By the length of the hexadecimal digest, the most common first.
 _ALGORITHMS = {
@@ -49,6 +54,32 @@ def _compute_posix_checksum(chunks: Iterable[bytes], byte_count: int) -> int:
         checksum = zlib.crc32(chunk.translate(_REVERSED_BITS), checksum)
     size = byte_count.to_bytes((byte_count.bit_length() + 7) // 8, "little")
     return int(f"{zlib.crc32(size.translate(_REVERSED_BITS), checksum):032b}"[::-1], 2)
+
+
+def has_sum_output(
+    read_chunks: Callable[[], Iterable[bytes]], digest: str, block_count: int, byte_count: int
+) -> bool:
+    """Compare with BSD's `sum`, which counts blocks of 1,024 bytes, and System V's, which counts 512."""
+    expected = int(digest) if digest.isdecimal() else -1
+    if block_count == -(-byte_count // 512):
+        checksum = sum(int(np.frombuffer(chunk, np.uint8).sum()) for chunk in read_chunks()) % 2**32
+        while checksum > 0xFFFF:
+            checksum = (checksum & 0xFFFF) + (checksum >> 16)
+        if checksum == expected:
+            return True
+    if block_count != -(-byte_count // 1024):
+        return False
+    checksum = 0
+    for chunk in read_chunks():
+        checksum = _extend_bsd_checksum(checksum, np.frombuffer(chunk, np.uint8))
+    return checksum == expected
+
+
+@compile_kernel
+def _extend_bsd_checksum(checksum: int, content: NDArray[np.uint8]) -> int:
+    for byte in content:
+        checksum = ((checksum >> 1) + ((checksum & 1) << 15) + byte) & 0xFFFF
+    return checksum
 
 
 def has_hadoop_checksums(path: Path, expected: bytes) -> bool:

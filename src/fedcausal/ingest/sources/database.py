@@ -5,7 +5,9 @@ No message repeats the URL, which could hold a password in a form that is not re
 
 import importlib
 import re
+import signal
 import tempfile
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, replace
@@ -26,6 +28,8 @@ Dialect = Literal["postgres", "duckdb"]
 _DRIVER_MODULES: dict[Dialect, str] = {"postgres": "adbc_driver_postgresql.dbapi", "duckdb": "duckdb"}
 # A password before an @, which may itself hold any character, or a secret among the parameters.
 _PASSWORD = re.compile(r"^\w+://.*:.*@|(password|secret)\s*=", re.IGNORECASE | re.DOTALL)
+# A port and a path, after which an @ belongs to a parameter such as user=steward@server.
+_PORT = re.compile(r"^(\w+://[^:/]*):[0-9]+(?=/[\w.-]*\?)")
 _POSTGRESQL_SESSION = (
     # All queries of a connection then see the same data.
     "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY",
@@ -63,10 +67,12 @@ class Database:
                     raise DataError("the statement returns no rows; expected a query")
                 reader = relation.to_arrow_reader(BLOCK_ROW_COUNT)
             else:
-                self.cursor.execute(sql)
-                reader = self.cursor.fetch_record_batch()
+                with _use_default_signal_actions():
+                    self.cursor.execute(sql)
+                    reader = self.cursor.fetch_record_batch()
             with reader:
-                yield convert_columns(reader, self.time_zone)
+                batches = reader if self.dialect == "duckdb" else _read_interruptibly(reader)
+                yield convert_columns(batches, self.time_zone)
         except (self.error_type, pa.ArrowException, OSError) as error:
             raise DataError(f"the query failed: {error}") from error
 
@@ -96,9 +102,30 @@ class Database:
             self.cursor.execute(statement)
 
 
+@contextmanager
+def _use_default_signal_actions() -> Iterator[None]:
+    """Python runs no signal handler while libpq waits for the server, which can take for ever."""
+    with ExitStack() as stack:
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if threading.current_thread() is threading.main_thread() and callable(signal.getsignal(number)):
+                stack.callback(signal.signal, number, signal.signal(number, signal.SIG_DFL))
+        yield
+
+
+def _read_interruptibly(reader: pa.RecordBatchReader) -> pa.RecordBatchReader:
+    def iterate_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        while True:
+            with _use_default_signal_actions():
+                if (batch := next(batches, None)) is None:
+                    return
+            yield batch
+
+    return pa.RecordBatchReader.from_batches(reader.schema, iterate_batches(iter(reader)))
+
+
 def find_dialect(url: str) -> Dialect:
     """Raise InputError unless `url` is a PostgreSQL URL without a password, or the path of a file."""
-    if _PASSWORD.search(unquote(url)):
+    if _PASSWORD.search(_PORT.sub(r"\1", unquote(url))):
         raise InputError(
             "the database URL has a password, which other users can read in the process list. Remove it, "
             "and put it in ~/.pgpass or the environment variable PGPASSWORD"
@@ -130,6 +157,7 @@ def connect_database(url: str) -> Iterator[Database]:
         yield database
 
 
+@_use_default_signal_actions()
 def _open_postgresql(driver: ModuleType, url: str, stack: ExitStack) -> Any:
     connection = stack.enter_context(closing(driver.connect(url, autocommit=True)))
     cursor = stack.enter_context(closing(connection.cursor()))

@@ -1,10 +1,12 @@
 """A `RecordSource` over the result of a database query."""
 
 import os
+import shutil
 import tempfile
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
+from typing import IO
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -34,22 +36,25 @@ class QuerySource:
         extraction: Extraction | UnsetType = UNSET,
     ) -> None:
         self.name = str(export_path) if export_path else f"the result of {query_path}"
+        # A signal during the query ends the process without unwinding, so this file must have no name.
+        self._file = tempfile.TemporaryFile(dir=export_path.parent if export_path else None)  # noqa: SIM115
+        _write_parquet(anonymous_path := Path(f"/dev/fd/{self._file.fileno()}"), batches)
         if export_path:
-            _save_export(export_path, batches)
-        else:
-            self._file = tempfile.TemporaryFile()  # noqa: SIM115
-            _write_parquet(Path(f"/dev/fd/{self._file.fileno()}"), batches)
-        self._part = ParquetPart(export_path or Path(f"/dev/fd/{self._file.fileno()}"), self.name)
+            with self._file:
+                _save_export(export_path, self._file)
+        self._part = ParquetPart(export_path or anonymous_path, self.name)
         self.provenance = Provenance(str((export_path or query_path).absolute()), time.time(), extraction)
 
     def open_parts(self, mapping: SiteMapping, expected_names: Collection[str]) -> Sequence[Part]:
         return [self._part]
 
 
-def _save_export(path: Path, batches: pa.RecordBatchReader) -> None:
+def _save_export(path: Path, content: IO[bytes]) -> None:
     """The file has patient identifiers, so only its owner can read it."""
     with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as file:
-        _write_parquet(Path(file.name), batches)
+        content.seek(0)
+        shutil.copyfileobj(content, file)
+        file.flush()
         os.fsync(file.fileno())
         os.link(file.name, path)
     sync_directory(path.parent)

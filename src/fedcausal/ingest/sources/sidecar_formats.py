@@ -34,8 +34,8 @@ _CHECKSUM_FORMS = (
     # gsutil hash.
     rf"hash \(md5\):\s+{_DIGEST}",
     rf'"?(?P<name>[^\n"]+?\.\w+)"?[ \t,;|:=]+"?{_DIGEST}"?',
-    # cksum.
-    r"(?P<digest>[0-9]{1,10}) (?P<byte_count>[0-9]+)(?: (?P<name>.+))?",
+    # cksum, and `sum`, which states blocks in place of bytes.
+    r"(?P<digest>[0-9]{1,10}) +(?P<byte_count>[0-9]+)(?: (?P<name>.+))?",
     # SFV, and a CRC-32 alone.
     r"(?:(?P<name>[^;\n].*\.\w+) )?(?P<digest>[0-9a-f]{8})",
 )
@@ -63,7 +63,7 @@ class Statement:
     """What a sidecar states about one file or, without `file_name`, about whatever it is named after."""
 
     file_name: str | None
-    # In lower-case hexadecimal. That of `cksum` is decimal, and comes with `byte_count`.
+    # In lower-case hexadecimal. Those of `cksum` and `sum` are decimal, and come with `byte_count`.
     digest: str | None = None
     byte_count: int | None = None
     row_count: int | None = None

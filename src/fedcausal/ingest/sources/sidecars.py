@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path, PurePosixPath
 
 from fedcausal.ingest.errors import DataError
-from fedcausal.ingest.sources.checksums import HADOOP_MAGIC, has_digest, has_hadoop_checksums
+from fedcausal.ingest.sources.checksums import HADOOP_MAGIC, has_digest, has_hadoop_checksums, has_sum_output
 from fedcausal.ingest.sources.decompression import open_decompressed
 from fedcausal.ingest.sources.files import (
     COMPRESSION_SUFFIXES,
@@ -191,9 +191,11 @@ def _has_content(path: Path, statement: Statement) -> bool:
     """The statement may be from before `path` was compressed."""
     for is_decompressed in (False, True) if _remove_compression(path) != path else (False,):
         read_chunks = partial(_read_chunks, path, is_decompressed)
-        if (statement.byte_count is None or statement.byte_count == sum(map(len, read_chunks()))) and (
-            not statement.digest or has_digest(read_chunks, statement.digest, statement.byte_count)
-        ):
+        digest, stated_count = statement.digest, statement.byte_count
+        if stated_count is None or stated_count == (byte_count := sum(map(len, read_chunks()))):
+            if not digest or has_digest(read_chunks, digest, stated_count):
+                return True
+        elif digest and has_sum_output(read_chunks, digest, stated_count, byte_count):
             return True
     return False
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -19,7 +20,7 @@ from fedcausal.ingest.frozen.cohort import FrozenTable, write_records
 from fedcausal.ingest.mapping.columns import ColumnMatcher
 from fedcausal.ingest.mapping.conversion import Converter, InvalidValueError, create_converter, needs_parsing
 from fedcausal.ingest.mapping.dates import DateConverter
-from fedcausal.ingest.mapping.mapping_file import SiteMapping, get_mapping_path, read_mapping
+from fedcausal.ingest.mapping.mapping_file import SiteMapping, VariableMapping, get_mapping_path, read_mapping
 from fedcausal.ingest.mapping.plain_columns import convert_plain_columns
 from fedcausal.ingest.mapping.short_numbers import FLOAT64_BIT_COUNT
 from fedcausal.ingest.sources.arrow_source import create_table_source
@@ -162,7 +163,11 @@ class MappedSource:
         variable = self.dictionary.get_variable(name)
         mapping = self.mapping.resolve_variable(variable)
         if name in self.dictionary.dates:
-            return DateConverter(variable, mapping)
+            return DateConverter(variable, mapping, stored_bit_count)
+        own_policy = self.mapping.variables.get(name, VariableMapping()).out_of_bounds
+        if name in self.dictionary.time_names and mapping.out_of_bounds == "clip" and not own_policy:
+            # A negative time is an event before the follow-up, which clipping would move into it.
+            mapping = msgspec.structs.replace(mapping, out_of_bounds="error")
         return create_converter(variable, mapping, number_format, stored_bit_count)
 
     def _iterate_blocks(self) -> Iterator[Block]:

@@ -65,20 +65,22 @@ class TranslatedStream:
         """`final_lines` follow the content of `stream`, whose invalid UTF-8 is escaped."""
         self._stream, self._layout = stream, layout
         self._partial_line = self._translated = b""
-        self._final_lines = final_lines
+        self._final_lines, self._is_exhausted = final_lines, False
 
     def read(self, size: int) -> bytes:
-        while not self._translated:
+        """Return `size` bytes, except at the end.
+
+        Arrow takes a read of only the LF of a CRLF for the end, and refuses one within a quoted field.
+        """
+        while len(self._translated) < size and not self._is_exhausted:
             chunk = self._stream.read(size)
-            content = self._partial_line + chunk
-            if not content:
-                self._translated, self._final_lines = self._final_lines, b""
-                break
+            content, self._is_exhausted = self._partial_line + chunk, not chunk
             # An empty string of bcp is one NUL.
             if b"\0" in content and (ZERO_BLOCK in content or (not chunk and content.endswith(b"\0\0"))):
                 raise ZeroFilledError
             end = (content.rfind(b"\n") + 1 or content.rfind(b"\r") + 1) if chunk else len(content)
-            self._translated = escape_invalid_bytes(self._layout.translate_lines(content[:end]))
+            self._translated += escape_invalid_bytes(self._layout.translate_lines(content[:end]))
+            self._translated += b"" if chunk else self._final_lines
             self._partial_line = content[end:]
         content, self._translated = self._translated[:size], self._translated[size:]
         return content

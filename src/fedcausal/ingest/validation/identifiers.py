@@ -122,10 +122,14 @@ def _hash_distinct_values(
             for matched, column, row_indices, batch in iterate_batches()
             for row_index in row_indices[batch == repeated[0]]
         )
-        alternative = "" if is_declared else ", or rename the column if it does not identify patients"
+        alternative = (
+            ", or put a letter before each identifier if such spellings are distinct patients"
+            if is_declared
+            else ", or rename the column if it does not identify patients"
+        )
         raise DataError(
-            f"{next(locations)} and {next(locations)} identify the same patient (ignoring case and leading "
-            f"zeros); rows that repeat a patient: {len(repeated)}. "
+            f"{next(locations)} and {next(locations)} identify the same patient (ignoring case, leading "
+            f"zeros and thousands separators); rows that repeat a patient: {len(repeated)}. "
             f"Export one row for each patient{alternative}",
             "the site's files have several rows for one patient",
         )

@@ -8,6 +8,7 @@ With independent halves, the expected number of such pairs is below 1 at any row
 
 import hashlib
 from collections.abc import Collection, Sequence
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,7 +55,10 @@ class _DistinctTimesTable:
 
 
 def check_repeated_records(
-    table: CohortTable, earlier_tables: Sequence[CohortTable] = (), time_names: Collection[str] = ()
+    table: CohortTable,
+    earlier_tables: Sequence[CohortTable] = (),
+    time_names: Collection[str] = (),
+    date_names: Collection[str] = (),
 ) -> None:
     """Raise DataError if records of `table` evidently repeat each other or those of `earlier_tables`."""
     names = sorted(
@@ -71,9 +75,14 @@ def check_repeated_records(
     if len(indices) < 2:
         return
     names = [names[index] for index in indices]
-    probes = _hash_halves(wrap_columns([columns[index] for index in indices]))
-    own_counts = _count_matches(probes, [table], names)
-    counts = own_counts + _count_matches(probes, earlier_tables, names)
+    # A date nearly determines a later one, and the follow-up time until a cut-off date.
+    tied_names = {*date_names, *time_names} if set(date_names).intersection(names) else set()
+    tied_indices = [index for index, name in enumerate(names) if name in tied_names]
+    if len(tied_indices) == len(names):
+        return
+    probes = _hash_halves(wrap_columns([columns[index] for index in indices]), tied_indices)
+    own_counts = _count_matches(probes, [table], names, tied_indices)
+    counts = own_counts + _count_matches(probes, earlier_tables, names, tied_indices)
     is_isolated = (counts == counts[0]).all(axis=0)
 
     def estimate_copy_count(copy_weights: NDArray) -> int:
@@ -154,21 +163,25 @@ def _hash_order(column: Column) -> bytes:
     return min(hashlib.sha256(part.tobytes()).digest() for part in (ranks, reverse_ranks))
 
 
-def _hash_halves(block: PackedBlock) -> _Hashes:
+def _hash_halves(block: PackedBlock, tied_indices: Sequence[int] = ()) -> _Hashes:
+    """The columns at `tied_indices` depend on each other, so they count as one continuous variable."""
     # Both halves get the same number of continuous variables, which tell patients apart best.
     ordered = np.argsort(-block.layouts["is_discrete"], kind="stable").tolist()
-    first, second = (hash_columns(block, ordered[half::2], half) for half in range(2))
+    groups = [[index] for index in ordered if index not in tied_indices] + [[*tied_indices]]
+    first, second = (hash_columns(block, [*chain(*groups[half::2])], half) for half in range(2))
     return np.stack([first + second, first, second])
 
 
-def _count_matches(probes: _Hashes, tables: Sequence[CohortTable], names: Sequence[str]) -> _Counts:
+def _count_matches(
+    probes: _Hashes, tables: Sequence[CohortTable], names: Sequence[str], tied_indices: Sequence[int]
+) -> _Counts:
     """Return, for each hash in `probes`, the number of records in `tables` that have it."""
     keys, inverses = zip(*(np.unique(hashes, return_inverse=True) for hashes in probes), strict=True)
 
     indices = list(map(build_hash_index, keys))
 
     def count_block(block: PackedBlock) -> list[NDArray[np.int32]]:
-        return list(map(count_occurrences, indices, _hash_halves(block)))
+        return list(map(count_occurrences, indices, _hash_halves(block, tied_indices)))
 
     totals = [np.zeros(len(key), np.int64) for key in keys]
     for table in tables:

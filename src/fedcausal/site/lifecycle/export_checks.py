@@ -62,7 +62,7 @@ def check_one_row_per_patient(
         names.intersection(item.variable_names) for item in (*earlier_records, records)
     ):
         holders = [item for item in earlier_records if shared_names.issubset(item.variable_names)]
-        check_repeated_records(records, holders, table.dictionary.time_names)
+        check_repeated_records(records, holders, table.dictionary.time_names, table.dictionary.dates)
     if not table.has_identifiers:
         check_patient_count(records)
         # A derived variable agrees wherever its inputs do, also between distinct patients.
