@@ -44,19 +44,25 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
     assert not check_fits([encode_fit(stored)], study.roster, study.sites, ()).problems
 
 
-# By name: the horizon, the share of the untreated with an event at the first time, and that time.
+# By name: the horizon in steps, the length of a step, the share of the untreated with an event at the first
+# step, and that step.
 TIED_TIMES = {
-    "events on day 0": (365, 0.04, 0),
-    "events on day 1": (365, 0.04, 1),
-    "whole years": (5, 0, 0),
-    "whole months": (12, 0, 0),
-    "whole months from 0": (24, 0.03, 0),
+    "events on day 0": (365, 1, 0.04, 0),
+    "events on day 1": (365, 1, 0.04, 1),
+    "whole years": (5, 1, 0, 0),
+    "whole months": (12, 1, 0, 0),
+    "whole months from 0": (24, 1, 0.03, 0),
+    "whole months in days": (12, 30, 0, 0),
+    "tenths of a year": (5, 0.1, 0, 0),
 }
+_OPEN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no probe has the period of these ties"
+)
 
 
-@pytest.mark.parametrize("name", TIED_TIMES)
+@pytest.mark.parametrize("name", [*list(TIED_TIMES)[:-1], pytest.param("tenths of a year", marks=_OPEN_BUG)])
 def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
-    (horizon, first_share, first_time), frames = TIED_TIMES[name], []
+    (horizon, step, first_share, first_time), frames = TIED_TIMES[name], []
 
     def draw_columns(rng):
         drug = draw_binary(rng, -0.8)
@@ -65,12 +71,24 @@ def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
         ends = np.ceil(rng.uniform(0.1, np.where(drug, 0.8, 2)) * horizon).clip(0, horizon)
         columns = {"drug": drug, "death": times <= ends, "death_days": np.minimum(times, ends)}
         frames.append(pd.DataFrame(columns))
-        return columns
+        return columns | {"death_days": step * columns["death_days"]}
 
-    study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", float(horizon))])
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", float(step * horizon))])
     fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
     check_estimate(fit.result.effects[0], fit_cox_model(pd.concat(frames), "drug"), 0.04, 0.07)
     assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
+
+
+def test_censoring_at_a_whole_number_ties_no_continuous_times():
+    def draw_columns(rng):
+        drug = draw_binary(rng, -0.8)
+        times, ends = rng.exponential(30 / 1.6**drug), np.where(drug, 1.0, 3.0)
+        return {"drug": drug, "death": times < ends, "years": np.minimum(times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "years", 5.0)])
+    fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
+    assert len(fit.rounds[-1].baselines[0].tied_times) == 1
+    check_estimate(fit.result.effects[0], math.log(1.6), 0.06, 0.12)
 
 
 @pytest.mark.parametrize(("treated_share", "effect"), [(0.05, -1.1), (0.05, 1.1), (0.9, 1.1)])

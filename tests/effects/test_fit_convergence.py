@@ -1,4 +1,4 @@
-"""Fits whose Newton steps cannot reach the solution, and fits of sites that differ widely."""
+"""Fits that cannot converge or lack records, and fits of sites whose units differ."""
 
 import math
 
@@ -7,8 +7,10 @@ import pytest
 
 from fedcausal.effects.fit import run_fit
 from fedcausal.effects.fit_records import decode_fit, encode_fit
+from fedcausal.effects.results import EffectRefusedError
 from fedcausal.evidence.verification.fit_checks import check_fits
 from tests.support.effect_studies import create_study
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 
 @pytest.mark.parametrize(("x_scale", "y_scale"), [(1, 8), (1 / 8, 1), (8, 1)])
@@ -40,3 +42,26 @@ def test_fit_of_a_nearly_separated_outcome_has_an_interval_that_covers(slope, in
 
     (effect,) = create_study(draw_columns).fit_effects("x", "y", ("z",))
     assert math.exp(1) < effect.combined.lower < math.exp(slope) < effect.combined.upper
+
+
+def draw_incomplete_columns(rng, names):
+    """Each record lacks one of `names`."""
+    lacking_indices = rng.integers(len(names), size=100_000)
+    columns = {name: rng.normal(size=len(lacking_indices)) for name in "xyz"}
+    return columns | {
+        name: np.ma.array(columns[name], mask=lacking_indices == index) for index, name in enumerate(names)
+    }
+
+
+@pytest.mark.parametrize(
+    "names",
+    ["xy", "xz", pytest.param("xyz", marks=mark_open_bug("the moments count only the records of pairs"))],
+)
+def test_fit_without_complete_cases_is_refused_before_its_charge(names):
+    study = create_study(lambda rng: draw_incomplete_columns(rng, names))
+    try:
+        study.plan_fits("x", "y", ("z",))
+    except EffectRefusedError as error:
+        assert "nothing was charged" in str(error)
+    else:
+        check_promise(False, "the fit is admitted")

@@ -32,8 +32,10 @@ _MIN_Z_SCORE, _MIN_STEP = 3.0, 0.07
 _MAX_LOG_CHANGE = 2.0
 _MIN_RISK_SHARE = 0.01
 _FINE_MIDPOINTS = (np.arange(1024) + 0.5) / 1024
-# A longer follow-up has ties that are too small to bias a ratio, and a site's grid does not resolve them.
-MAX_TIED_END = 100
+# More distinct times have ties that are too small to bias a ratio, and a site's grid does not resolve them.
+# A longer follow-up is taken to be in days.
+MAX_TIED_COUNT = 100
+_MONTH_DAYS = 30.44
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -86,26 +88,29 @@ def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
 def _list_probes(time_name: str, first_time: float, end: float) -> list[Spline]:
     """Return the terms that `tied_times.py` reads: the indicator of the first tied time, and a wave.
 
-    The wave is 1 at whole numbers and -1 halfway between them. It is 0 at time 0 and at `end`.
+    The wave is 1 at the positive multiples of `_find_time_unit`, -1 halfway between them, and 0 at time 0.
     """
     indicator = Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))
-    if not _can_tie_whole_times(end):
+    if not (unit := _find_time_unit(end)):
         return [indicator, Spline(time_name, (0.0, end), (0.0, 0.0))]
-    peaks = [index / 2 for index in range(1, 2 * math.ceil(end - 0.75) - 1)]
-    values = (0.0, *(-1.0 if peak % 1 else 1.0 for peak in peaks), 0.0)
-    return [indicator, Spline(time_name, (peaks[0] - 0.25, *peaks, peaks[-1] + 0.25), values)]
+    peaks = np.arange(1, 2 * math.ceil(end / unit) + 1) / 2
+    values = (0.0, *np.where(peaks % 1, -1.0, 1.0).tolist())
+    return [indicator, Spline(time_name, _round_knots(unit * np.append(0.25, peaks)), values)]
 
 
-def _can_tie_whole_times(end: float) -> bool:
-    return 2 <= end <= MAX_TIED_END
+def _find_time_unit(end: float) -> float:
+    """Return the unit to which the times may be rounded: 1, or about a month. It is 0 if there is none."""
+    unit = 1.0 if end <= MAX_TIED_COUNT else end / round(end / _MONTH_DAYS)
+    return unit if 2 <= end / unit <= MAX_TIED_COUNT else 0.0
 
 
 def tie_whole_times(baseline: Baseline) -> Baseline:
-    first_times, end = (baseline.tied_times or ())[:1], baseline.knots[-1]
-    if not _can_tie_whole_times(end):
+    """Tie the times at the multiples of `_find_time_unit`."""
+    end = baseline.knots[-1]
+    if not (baseline.tied_times and (unit := _find_time_unit(end))):
         return baseline
-    later_times = (float(time) for time in range(1, math.ceil(end)) if time > max(first_times, default=0))
-    return _limit_degree(replace(baseline, tied_times=(*first_times, *later_times, end)))
+    first, times = baseline.tied_times[0], unit * np.arange(1, math.ceil(end / unit - 1e-6))
+    return _limit_degree(replace(baseline, tied_times=(first, *_round_knots(times[times > first]), end)))
 
 
 def raise_first_hazard(baseline: Baseline, first_value: float) -> Baseline:

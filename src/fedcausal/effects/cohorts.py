@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.effects import wording
-from fedcausal.effects.baseline_hazard import MAX_TIED_END, TIME_PROBABILITIES
+from fedcausal.effects.baseline_hazard import MAX_TIED_COUNT, TIME_PROBABILITIES
 from fedcausal.effects.fit_records import ModelCohort
 from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.results import AbsentSite
@@ -313,7 +313,7 @@ def _find_first_time(tables: FeatureTables, model: Model, end: float) -> float:
     assert model.family.exposure
     grid = tables.get_grid(model.family.exposure.variable)
     assert grid
-    [cell] = grid.encode_values(np.array([1.0 if end > MAX_TIED_END else 1e-9 * end]))
+    [cell] = grid.encode_values(np.array([1.0 if end > MAX_TIED_COUNT else 1e-9 * end]))
     return float(f"{grid.decode_positions(np.array([cell + 1.0]))[0].clip(end / 4096, end / 16):.6g}")
 
 

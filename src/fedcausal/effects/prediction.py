@@ -26,7 +26,7 @@ from fedcausal.effects.models import (
     merge_filters,
 )
 from fedcausal.effects.results import EffectRefusedError, is_ratio
-from fedcausal.effects.strengths import measure_confounding
+from fedcausal.effects.strengths import bound_complete_counts, measure_confounding
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import format_count
 from fedcausal.protocol.encoding import Arrays
@@ -109,6 +109,7 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
     cohorts, predictions = [item for item in scope.cohorts if item.site in allowances], []
     pairs = list(zip(cohorts, scope.consortium.read_answers(cohorts, MomentQuery()), strict=True))
     residual_sums = dict(zip(scope.cohorts, bound_unfiltered_residuals(scope).tolist(), strict=True))
+    complete_counts = dict(zip(scope.cohorts, bound_complete_counts(scope).tolist(), strict=True))
     for index, response in enumerate(responses):
         model = _limit_terms(scope, build_model(scope, response, covariates))
         rows = []
@@ -116,15 +117,24 @@ def predict_models(scope: Scope, allowances: Mapping[str, Price]) -> list[Predic
             filters = list_level_filters(scope, response, item)
             allowance, residual_sum = allowances[item.site], residual_sums[item]
             if row := _predict_cohort(item, answer, model, filters, residual_sum, own_shares, allowance):
-                rows.append(row)
+                *columns, record_count = row
+                record_count = min(record_count, complete_counts[item])
+                rows.append((*columns, _predict_gate_share(item, record_count, allowance)))
         if not rows:
             raise EffectRefusedError(wording.describe_too_few_records(scope.question.names))
-        model_cohorts, *columns = zip(*rows, strict=True)
-        sampling_variances, noise_variances, gate_shares = map(np.array, columns)
+        model_cohorts, *other_columns = zip(*rows, strict=True)
+        sampling_variances, noise_variances, gate_shares = map(np.array, other_columns)
         inflation = 1 / (1 - explained_share)
         arrays = inflation * sampling_variances, inflation**2 * noise_variances, gate_shares
         predictions.append(Prediction(model, index, len(responses), sources, list(model_cohorts), *arrays))
     return predictions
+
+
+def _predict_gate_share(cohort: ReleasedCohort, record_count: float, allowance: Price) -> float:
+    """Return the cohort's entry of `gate_shares`."""
+    min_record_count = cohort.cohort.noise_plan.min_record_count
+    gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
+    return gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
 
 
 def _limit_terms(scope: Scope, model: Model) -> Model:
@@ -170,7 +180,7 @@ def _predict_cohort(
     own_shares: Mapping[str, float],
     allowance: Price,
 ) -> tuple[ModelCohort, Array, Array, float] | None:
-    """Return the cohort, its contrasts' sampling and noise variances, and its entry of `gate_shares`.
+    """Return the cohort, its contrasts' sampling and noise variances, and its predicted complete cases.
 
     `residual_sum` is the cohort's entry of `bound_unfiltered_residuals`.
     """
@@ -229,9 +239,6 @@ def _predict_cohort(
                 * (weight / scales[index]) ** 2
                 for index, weight in entries
             )
-    record_count = scales[0] ** 2 / site_model.mean_variance
-    gate_rho = predict_gate_rho(_GATE_COUNT_SHARE * record_count, min_record_count) / (GATE_RHO_SHARE / 2)
-    gate_share = gate_rho / (allowance.rho * CHEAP_ROUND_SHARE)
     model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
     model_cohort = replace(model_cohort, filters=family.filters, lines=lines or UNSET)
     magnitudes = {term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms}
@@ -246,9 +253,4 @@ def _predict_cohort(
     if residual_sum:
         score_bound = residual_sum / model.response_unit
         model_cohort = replace(model_cohort, merged_biases=tuple(score_bound * item for item in leverages))
-    return (
-        model_cohort,
-        variances[0],
-        variances[1],
-        gate_share,
-    )
+    return model_cohort, variances[0], variances[1], scales[0] ** 2 / site_model.mean_variance

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fedcausal.effects.meta_analysis import Array
 from fedcausal.effects.models import Scope
 from fedcausal.effects.moments import MomentTable, invert_covariances
 from fedcausal.protocol.queries import MomentQuery
@@ -48,6 +49,26 @@ def measure_confounding(scope: Scope) -> Confounding:
         if scope.get_variable(name).type == "categorical":
             own_shares[name] = _measure_explained_share(table, indices[0], index)
     return Confounding([scope.covariates[index] for index in order], explained_share, own_shares)
+
+
+def bound_complete_counts(scope: Scope) -> Array:
+    """Return each cohort's fewest records with two of the question's variables.
+
+    A covariate with a subgroup is left out, since a fit keeps the records outside it.
+    """
+    consortium, question = scope.consortium, scope.question
+    answers = consortium.read_answers(scope.cohorts, MomentQuery())
+    table = MomentTable(consortium.dictionary, [item.cohort for item in scope.cohorts], answers)
+    names = [
+        name
+        for name in question.names
+        if (name not in question.given or not consortium.list_subgroups(name))
+        and any(item.get_marginal(name).missing_count for item in scope.cohorts)
+    ]
+    counts = np.full(len(answers), np.inf)
+    for pair in combinations(map(consortium.dictionary.get_index, names), 2):
+        counts = np.minimum(counts, table.read_moments(np.arange(len(answers)), pair, [1, 1]).record_counts)
+    return counts
 
 
 def _measure_explained_share(table: MomentTable, exposure: int, covariate: int) -> float:

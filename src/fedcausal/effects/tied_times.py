@@ -13,8 +13,8 @@ from fedcausal.effects.equations import CohortSums
 from fedcausal.effects.fit_records import FitPlan
 
 _MIN_Z_SCORE = 4.0
-# Of the wave over the records before the horizon. It is near 1 for whole numbers, and near 0 otherwise.
-_MIN_WAVE_MEAN = 0.3
+# Of the wave over the events after the first tied time. It is near 1 for rounded times, and near 0 otherwise.
+_MIN_WAVE_MEAN = 0.5
 # Of the events. The polynomials follow a smaller excess at the first tied time.
 _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 # A cohort has the share of all cohorts, unless its own differs by this many deviations of its noise.
@@ -22,14 +22,18 @@ _MAX_POOLED_Z_SCORE = 2.0
 
 
 def has_whole_times(plan: FitPlan, items: Sequence[CohortSums]) -> bool:
-    """`items` are the answers to a round with probes."""
-    linear, *_, wave = plan.family.time_term_indices
-    sums = [item.sums for item in items if item.sums.is_pair_released[0, wave]]
-    deviation = math.hypot(*(item.information_deviations[0, wave] for item in sums))
-    # The linear term is 1 at the horizon, and at least -1.
-    fitted_sum = sum(item.information[0, 0] - item.information[0, linear] for item in sums) / 2
-    wave_sum = sum(item.information[0, wave] for item in sums)
-    return bool(wave_sum > max(_MIN_Z_SCORE * deviation, _MIN_WAVE_MEAN * fitted_sum))
+    """`items` are the answers to a round with probes. Only events count: censoring can be tied by design."""
+    *_, indicator, wave = plan.family.time_term_indices
+    released = [item.sums for item in items if item.sums.is_pair_released[0, wave]]
+
+    def sum_over_events(index: int) -> float:
+        return float(sum(sums.scores[index] + sums.information[0, index] for sums in released))
+
+    deviations = (
+        math.hypot(sums.score_deviations[wave], sums.information_deviations[0, wave]) for sums in released
+    )
+    later_count = sum_over_events(0) - sum_over_events(indicator)
+    return sum_over_events(wave) > max(_MIN_Z_SCORE * math.hypot(*deviations), _MIN_WAVE_MEAN * later_count)
 
 
 def raise_first_hazards(
