@@ -53,14 +53,18 @@ TIED_TIMES = {
     "whole months": (12, 1, 0, 0),
     "whole months from 0": (24, 1, 0.03, 0),
     "whole months in days": (12, 30, 0, 0),
-    "tenths of a year": (5, 0.1, 0, 0),
+    "whole years in days": (5, 365, 0, 0),
+    "whole months in years": (12, 1 / 12, 0, 0),
+    "visits every 50 days": (6, 50, 0, 0),
 }
 _OPEN_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="no probe has the period of these ties"
 )
 
 
-@pytest.mark.parametrize("name", [*list(TIED_TIMES)[:-1], pytest.param("tenths of a year", marks=_OPEN_BUG)])
+@pytest.mark.parametrize(
+    "name", [*list(TIED_TIMES)[:-1], pytest.param("visits every 50 days", marks=_OPEN_BUG)]
+)
 def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
     (horizon, step, first_share, first_time), frames = TIED_TIMES[name], []
 
@@ -75,6 +79,7 @@ def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
 
     study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", float(step * horizon))])
     fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
+    assert not fit.result.refusal
     check_estimate(fit.result.effects[0], fit_cox_model(pd.concat(frames), "drug"), 0.04, 0.07)
     assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
 

@@ -33,9 +33,13 @@ _MAX_LOG_CHANGE = 2.0
 _MIN_RISK_SHARE = 0.01
 _FINE_MIDPOINTS = (np.arange(1024) + 0.5) / 1024
 # More distinct times have ties that are too small to bias a ratio, and a site's grid does not resolve them.
-# A longer follow-up is taken to be in days.
 MAX_TIED_COUNT = 100
-_MONTH_DAYS = 30.44
+# Besides whole numbers: months and years in days, years in months, weeks in days, and months in years.
+_OTHER_TIME_UNITS = 30.44, 365.25, 12.0, 7.0, 1 / 12
+# The most by which the horizon differs from a multiple of such a unit, in that unit.
+_MAX_UNIT_REMAINDER = 0.2
+# A first round has one time term for the first tied time, and the others beyond its degree for the waves.
+_MAX_WAVE_COUNT = _MAX_DEGREE - _DEGREE_INCREMENT - 1
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -46,7 +50,7 @@ class Baseline(msgspec.Struct, frozen=True):
     # Ascending. All records up to the first of these times are tied, and so are those after one and up to the
     # next. Later times are continuous. Unset before code version 5.
     tied_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
-    # Whether the last two time terms are those of `_list_probes`. Only a first round has them.
+    # Whether the last time terms are those of `_list_probes`. Only a first round has them.
     has_probes: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
@@ -72,7 +76,8 @@ def list_time_terms(time_name: str, baseline: Baseline) -> list[Term]:
     values[: baseline.degree] += _evaluate_terms(baseline, cumulative_hazards).T[1:].round(6)
     splines = [Spline(time_name, knots, tuple(row)) for row in values.tolist()]
     if baseline.has_probes:
-        splines[-2:] = _list_probes(time_name, knots[0], knots[-1])
+        probes = _list_probes(time_name, knots[0], knots[-1])
+        splines[-len(probes) :] = probes
     return [(spline,) for spline in splines]
 
 
@@ -86,30 +91,34 @@ def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
 
 
 def _list_probes(time_name: str, first_time: float, end: float) -> list[Spline]:
-    """Return the terms that `tied_times.py` reads: the indicator of the first tied time, and a wave.
+    """Return the terms for `tied_times.py`: one wave for each time unit, and the first time's indicator.
 
-    The wave is 1 at the positive multiples of `_find_time_unit`, -1 halfway between them, and 0 at time 0.
+    A wave is 1 at the positive multiples of its unit, -1 halfway between them, and 0 at time 0.
     """
-    indicator = Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))
-    if not (unit := _find_time_unit(end)):
-        return [indicator, Spline(time_name, (0.0, end), (0.0, 0.0))]
-    peaks = np.arange(1, 2 * math.ceil(end / unit) + 1) / 2
-    values = (0.0, *np.where(peaks % 1, -1.0, 1.0).tolist())
-    return [indicator, Spline(time_name, _round_knots(unit * np.append(0.25, peaks)), values)]
+    probes = []
+    for unit in list_time_units(end):
+        peaks = np.arange(1.0, 2 * math.ceil(end / unit) + 1) / 2
+        values = (0.0, *np.where(peaks % 1, -1.0, 1.0).tolist())
+        probes.append(Spline(time_name, _round_knots(np.multiply(unit, [0.25, *peaks])), values))
+    return [*probes, Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))]
 
 
-def _find_time_unit(end: float) -> float:
-    """Return the unit to which the times may be rounded: 1, or about a month. It is 0 if there is none."""
-    unit = 1.0 if end <= MAX_TIED_COUNT else end / round(end / _MONTH_DAYS)
-    return unit if 2 <= end / unit <= MAX_TIED_COUNT else 0.0
+def list_time_units(end: float) -> list[float]:
+    """Return the units to which the times of a follow-up up to `end` may be rounded, in ascending order."""
+    counts = (end / unit for unit in _OTHER_TIME_UNITS)
+    units = [
+        end / round(count) for count in counts if abs(count - max(round(count), 1)) < _MAX_UNIT_REMAINDER
+    ]
+    return sorted([unit for unit in (1.0, *units) if 2 <= end / unit <= MAX_TIED_COUNT][:_MAX_WAVE_COUNT])
 
 
-def tie_whole_times(baseline: Baseline) -> Baseline:
-    """Tie the times at the multiples of `_find_time_unit`."""
-    end = baseline.knots[-1]
-    if not (baseline.tied_times and (unit := _find_time_unit(end))):
+def tie_times(baseline: Baseline, unit: float) -> Baseline:
+    """Tie the times at the multiples of `unit`."""
+    assert baseline.tied_times
+    first, end = baseline.tied_times[0], baseline.knots[-1]
+    if not 2 <= end / unit <= MAX_TIED_COUNT:
         return baseline
-    first, times = baseline.tied_times[0], unit * np.arange(1, math.ceil(end / unit - 1e-6))
+    times = np.multiply(unit, range(1, math.ceil(end / unit - 1e-6)))
     return _limit_degree(replace(baseline, tied_times=(first, *_round_knots(times[times > first]), end)))
 
 

@@ -16,7 +16,7 @@ from fedcausal.effects.baseline_hazard import (
     build_first_baseline,
     choose_degree,
     convert_equations,
-    tie_whole_times,
+    tie_times,
     update_baseline,
 )
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
@@ -27,7 +27,7 @@ from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
 from fedcausal.effects.separation import bound_coefficient_growth
-from fedcausal.effects.tied_times import has_whole_times, raise_first_hazards
+from fedcausal.effects.tied_times import find_time_unit, raise_first_hazards
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.family_queries import FamilyQuery, Levels
@@ -151,8 +151,8 @@ def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> floa
 def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int, CohortSums]) -> FitRound:
     baselines, raised_baselines = rounds[-1].baselines, None
     if baselines and baselines[0].has_probes:
-        if has_whole_times(plan, list(items.values())):
-            baselines = tuple(map(tie_whole_times, baselines))
+        if unit := find_time_unit(plan, items.values()):
+            baselines = tuple(tie_times(item, unit) for item in baselines)
             items = {index: item._replace(baseline=baselines[index]) for index, item in items.items()}
         raised_baselines = raise_first_hazards(plan, baselines, items)
     solution = _solve_round(plan, list(items.values()))

@@ -4,13 +4,15 @@ See journal/baseline-hazard.md.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 
-from fedcausal.effects.baseline_hazard import Baseline, raise_first_hazard
+from fedcausal.effects.baseline_hazard import Baseline, list_time_units, raise_first_hazard
 from fedcausal.effects.equations import CohortSums
 from fedcausal.effects.fit_records import FitPlan
+from fedcausal.effects.meta_analysis import Array
 
 _MIN_Z_SCORE = 4.0
 # Of the wave over the events after the first tied time. It is near 1 for rounded times, and near 0 otherwise.
@@ -21,19 +23,28 @@ _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 _MAX_POOLED_Z_SCORE = 2.0
 
 
-def has_whole_times(plan: FitPlan, items: Sequence[CohortSums]) -> bool:
-    """`items` are the answers to a round with probes. Only events count: censoring can be tied by design."""
-    *_, indicator, wave = plan.family.time_term_indices
-    released = [item.sums for item in items if item.sums.is_pair_released[0, wave]]
+def find_time_unit(plan: FitPlan, items: Iterable[CohortSums]) -> float:
+    """Return the largest unit to which the events' times are rounded, or 0 if there is none.
 
-    def sum_over_events(index: int) -> float:
-        return float(sum(sums.scores[index] + sums.information[0, index] for sums in released))
-
-    deviations = (
-        math.hypot(sums.score_deviations[wave], sums.information_deviations[0, wave]) for sums in released
+    `items` are the answers to a round with probes. Only events count, since censoring can be tied by design.
+    """
+    *indices, indicator = plan.family.time_term_indices
+    # By unit: the wave's sum over the events, the variance of its noise, and the events after the first time.
+    totals = defaultdict[float, Array](lambda: np.zeros(3))
+    for cohort, sums, *_ in items:
+        event_sums, units = sums.scores + sums.information[0], list_time_units(cohort.time_quantiles[-1])
+        variances = sums.score_deviations**2 + sums.information_deviations[0] ** 2
+        for unit, index in zip(reversed(units), reversed(indices), strict=False):
+            if sums.is_pair_released[0, index]:
+                totals[unit] += event_sums[index], variances[index], event_sums[0] - event_sums[indicator]
+    return max(
+        (
+            unit
+            for unit, (wave_sum, variance, count) in totals.items()
+            if wave_sum > max(_MIN_Z_SCORE * math.sqrt(variance), _MIN_WAVE_MEAN * count)
+        ),
+        default=0.0,
     )
-    later_count = sum_over_events(0) - sum_over_events(indicator)
-    return sum_over_events(wave) > max(_MIN_Z_SCORE * math.hypot(*deviations), _MIN_WAVE_MEAN * later_count)
 
 
 def raise_first_hazards(
@@ -43,7 +54,7 @@ def raise_first_hazards(
 
     `items` are the answers to a round with probes, by the cohort's index.
     """
-    indicator = plan.family.time_term_indices[-2]
+    indicator = plan.family.time_term_indices[-1]
     excesses, totals, variances = (
         np.zeros(len(baselines)),
         np.ones(len(baselines)),
