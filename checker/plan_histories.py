@@ -34,7 +34,9 @@ from fedcausal.simulation.reference import open_tables
 from testbed.plan_history import PlanHistory
 
 START_DATE = date(2027, 1, 20)
-MIN_CONFIRMED_SHARE = 0.9
+# Of the confirmed edges of the new plans: over all histories, and in each.
+MIN_CONFIRMED_SHARE, MIN_HISTORY_SHARE = 0.9, 0.8
+WRONG_KINDS = ("false_adjacent", "separated", "wrong_marks")
 # Only two sites hold the first own cause, and only the late site holds the second.
 OWN_CAUSES = {f"zz_effect_{index}": f"zz_cause_{index}" for index in range(4)}
 REMOVED_CAUSE, LATE_CAUSE, *_ = OWN_CAUSES.values()
@@ -86,6 +88,15 @@ class Study:
         self.history.collect_roster()
         self.history.retract_export(name)
         self.refresh_export(name)
+
+    def plan_from_wrong_export(self, remedy_index: int) -> None:
+        """The largest site's wrong export is a source of the first plan, and then leaves the roster."""
+        name = max(self.founders, key=lambda item: self._tables[item].row_count)
+        self.refresh_export(name, is_swapped=True)
+        self.history.collect_roster()
+        del self._spare_rows[name]
+        remedies = (self.refresh_export, self.history.retract_export, self.toggle_consent)
+        remedies[remedy_index % len(remedies)](name)
 
     def toggle_consent(self, name: str) -> None:
         self.history.withdrawn_names ^= {name}
@@ -180,42 +191,56 @@ def draw_events(study: Study) -> list[Event]:
 
 
 def compare_history(size: Size, generator_name: str, night_count: int, seed: int) -> Comparison:
-    """Sum the claims of the sampled nights. A site can be down in any night."""
+    """Sum the claims of the sampled nights. A site can be down in any night.
+
+    An even seed starts with a wrong export, and samples the night after its removal too.
+    """
     study = Study(size, generator_name, seed)
     history, rng, events = study.history, study.rng, draw_events(study)
     sampled = {*rng.choice(len(events) - 1, night_count - 1, replace=False).tolist(), len(events) - 1}
     totals = Counter[str](), Counter[str]()
+
+    def compare_night() -> None:
+        graphs = history.search_graph(), history.search_with_new_plan()
+        for total, graph in zip(totals, graphs, strict=True):
+            total.update(study.count_claims(graph))
+
+    if seed % 2 == 0:
+        study.plan_from_wrong_export(seed // 2)
+        compare_night()
     history.collect_roster([name for name in study.founders[-1:] if rng.random() < 0.5])
     for index, (day, event, name) in enumerate(events):
         history.today = START_DATE + timedelta(day)
         event(name)
         history.collect_roster(rng.choice(study.founders, int(rng.random() < 0.2)).tolist())
         if index in sampled:
-            graphs = history.search_graph(), history.search_with_new_plan()
-            for total, graph in zip(totals, graphs, strict=True):
-                total.update(study.count_claims(graph))
+            compare_night()
     return totals
 
 
-def count_wrong_claims(counts: Counter[str]) -> int:
-    return counts["false_adjacent"] + counts["separated"] + counts["wrong_marks"]
-
-
 def find_violations(results: Sequence[Comparison], night_count: int) -> list[str]:
-    """`results` are from `compare_history`."""
-    differences = [count_wrong_claims(own) - count_wrong_claims(new) for own, new in results]
-    # A wrong claim can recur in each sampled night, so chance differences come in groups.
-    error = math.sqrt(night_count * sum(map(abs, differences)))
+    """`results` are from `compare_history`. Fewer claims of one kind excuse no excess of another."""
+    violations = []
+    for label, kinds in {"wrong": WRONG_KINDS, **{kind: (kind,) for kind in WRONG_KINDS}}.items():
+        differences = [sum(own[kind] - new[kind] for kind in kinds) for own, new in results]
+        # Histories are independent. Within one, a wrong claim can recur in each sampled night.
+        error = math.sqrt(sum(abs(item) * min(abs(item), night_count) for item in differences))
+        if sum(differences) > 2 * error:
+            violations.append(
+                f"{sum(differences)} more {label} claims than new plans, with an error of {error:.1f}"
+            )
     own_count, new_count = (
         sum(item["confirmed"] for item in column) for column in zip(*results, strict=True)
     )
-    violations = []
-    if sum(differences) > 2 * error:
-        violations.append(
-            f"{sum(differences)} more wrong claims than new plans, with an error of {error:.1f}"
-        )
     if own_count < MIN_CONFIRMED_SHARE * new_count:
         violations.append(f"{own_count} confirmed edges, against {new_count} with new plans")
+    for index, (own, new) in enumerate(results):
+        if (excess := own["false_adjacent"] - new["false_adjacent"]) > night_count:
+            violations.append(f"history {index} has {excess} more false edges than its new plans")
+        if own["confirmed"] < MIN_HISTORY_SHARE * new["confirmed"]:
+            violations.append(
+                f"history {index} confirms {own['confirmed']} edges, against {new['confirmed']}"
+            )
     return violations
 
 

@@ -11,7 +11,11 @@ from checker.plan_histories import compare_history, find_violations
     ("own", "expected"),
     [
         (Counter(confirmed=95, separated=1), []),
-        (Counter(confirmed=100, false_adjacent=2, wrong_marks=1), ["more wrong claims"]),
+        (
+            Counter(confirmed=100, false_adjacent=2, wrong_marks=1),
+            ["more wrong claims", "more false_adjacent", "more wrong_marks"],
+        ),
+        (Counter(confirmed=100, false_adjacent=1), ["more false_adjacent"]),
         (Counter(confirmed=89), ["confirmed edges"]),
     ],
 )
@@ -19,6 +23,21 @@ def test_excess_of_wrong_claims_and_lack_of_edges_are_reported(own, expected):
     violations = find_violations([(own, Counter(confirmed=100, separated=1))] * 20, 3)
 
     assert len(violations) == len(expected) and all(map(str.__contains__, violations, expected))
+
+
+@pytest.mark.parametrize(
+    ("own", "expected"),
+    [
+        (Counter(confirmed=100, false_adjacent=4), "4 more false edges"),
+        (Counter(confirmed=79), "confirms 79"),
+    ],
+)
+def test_one_wrong_history_is_not_averaged_away(own, expected):
+    new = Counter(confirmed=100)
+
+    [violation] = find_violations([(new, new)] * 19 + [(own, new)], 3)
+
+    assert "history 19" in violation and expected in violation
 
 
 def test_history_of_two_years_ends_without_more_false_edges_than_a_new_plan():
