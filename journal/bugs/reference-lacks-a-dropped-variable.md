@@ -1,4 +1,4 @@
-# Open: `reference --roster-from` fails after the dictionary drops a variable of the plan
+# `reference --roster-from` failed after the dictionary drops a variable of the plan
 
 **Found by** an independent test, by a model (`plan_histories.py --variant dropped_variable`).
 
@@ -6,6 +6,8 @@
 
 **Cause.** A plan now outlasts a dropped variable, but `open_exports` reads every export with the study's one dictionary. The plan's sources then lack that column.
 
-**Fix.** None yet. Each export must be read with the dictionary of the cohort that it is matched to.
+**Fix.** Each cohort reads the candidate files with its own dictionary and variables (`ExportFile`). A file that one dictionary refuses is no match for that cohort, and the final error quotes the refusal.
 
-**Test.** `test_reference_reads_a_plan_source_with_a_dropped_variable` in `tests/simulation/test_reference_of_a_dropped_variable.py` is an expected failure with the current dictionary.
+**Cost.** A file is hashed once for each dictionary of its site's cohorts.
+
+**Test.** `test_reference_reads_a_plan_source_with_a_dropped_variable` in `tests/simulation/test_reference_of_a_dropped_variable.py`.

@@ -4,18 +4,13 @@ import pyarrow as pa
 import pytest
 from pyarrow import parquet
 
-from fedcausal.protocol.errors import InputError
 from fedcausal.simulation.local_study import LocalStudy
 from fedcausal.simulation.roster_reference import open_exports, run_roster_reference
 from testbed.plan_history import PlanHistory
 from tests.discovery.test_plan_histories import create_study, drop_columns
 
-XFAIL = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="every export is read with the study's one dictionary"
-)
 
-
-@pytest.mark.parametrize("is_current", [False, pytest.param(True, marks=XFAIL)])
+@pytest.mark.parametrize("is_current", [False, True])
 def test_reference_reads_a_plan_source_with_a_dropped_variable(tmp_path, is_current):
     dictionary, tables = create_study(site_count=3)
     holder, *names = tables

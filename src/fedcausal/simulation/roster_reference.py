@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 
 from fedcausal.discovery.pipeline import build_graph, read_waiting_records
@@ -12,7 +14,7 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.engine_cache import EngineCache
 from fedcausal.independence.inspection import Inspector
 from fedcausal.ingest.digest import compute_content_digest
-from fedcausal.ingest.mapping.mapping_file import get_mapping_path
+from fedcausal.ingest.mapping.mapping_file import get_mapping_path, read_mapping
 from fedcausal.ingest.sources.files import is_ignored
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.table import CohortTable, ConcatenatedTable
@@ -42,21 +44,35 @@ from fedcausal.site.lifecycle.exports import quote_first_export
 from fedcausal.site.publication.answering import CohortAnswerer, create_keyed_factory
 
 
-def open_exports(study: LocalStudy, roster: Roster, directory: Path | None) -> dict[str, list[CohortTable]]:
+@dataclass(frozen=True)
+class ExportFile:
+    """A roster's cohorts can have different dictionaries, so each one reads the file with its own."""
+
+    path: Path
+    # Applies if `path` has no mapping file.
+    default_mapping_path: Path
+
+    def open_table(self, dictionary: Dictionary, variable_names: Sequence[str]) -> CohortTable:
+        is_default = self.default_mapping_path.exists() and not get_mapping_path(self.path).exists()
+        mapping = read_mapping(self.default_mapping_path, dictionary) if is_default else None
+        return open_source(self.path, dictionary, mapping, variable_names)
+
+
+Export = CohortTable | ExportFile
+
+
+def open_exports(study: LocalStudy, roster: Roster, directory: Path | None) -> dict[str, list[ExportFile]]:
     """Return each site's file in `study`, and then its exports in `directory`/SITE/ by ascending name."""
-    names = sorted({name for name, _ in collect_cohorts(roster)})
-    exports = {name: [table] for name, table in open_tables(study, names).items()}
+    if missing_names := sorted({name for name, _ in collect_cohorts(roster)} - study.site_paths.keys()):
+        raise InputError(f"the study has no file for sites {missing_names}")
+    paths = {name: [path] for name, path in study.site_paths.items()}
     if directory and not directory.is_dir():
         raise InputError(f"--additions {directory} is not a directory")
     for site_directory in _list_entries(directory) if directory else ():
         if site_directory.name not in study.site_paths or not site_directory.is_dir():
             raise InputError(f"{site_directory} is not a directory with the name of a site of the study")
-        mapping = open_source(study.site_paths[site_directory.name], study.dictionary).mapping
-        exports.setdefault(site_directory.name, []).extend(
-            open_source(path, study.dictionary, None if get_mapping_path(path).exists() else mapping)
-            for path in _list_entries(site_directory)
-        )
-    return exports
+        paths[site_directory.name] += _list_entries(site_directory)
+    return {name: [ExportFile(path, get_mapping_path(own[0])) for path in own] for name, own in paths.items()}
 
 
 def _list_entries(directory: Path) -> list[Path]:
@@ -98,7 +114,7 @@ def _list_default_noise_plans(published: GraphDocument) -> list[dict[str, NoiseP
 def run_roster_reference(
     roster: Roster,
     published: GraphDocument,
-    exports: Mapping[str, Sequence[CohortTable]],
+    exports: Mapping[str, Sequence[Export]],
     seed: int,
     settings: SearchSettings | None = None,
     report_progress: ProgressCallback | None = None,
@@ -123,7 +139,7 @@ class _RosterInputs:
     def __init__(
         self,
         roster: Roster,
-        exports: Mapping[str, Sequence[CohortTable]],
+        exports: Mapping[str, Sequence[Export]],
         seed: int,
         thread_count: int,
         stored_plan: PlanSource | None,
@@ -167,7 +183,7 @@ class _RosterInputs:
 def _match_cohorts(
     site: str,
     cohorts: Sequence[tuple[RosterCohort, Dictionary]],
-    tables: Sequence[CohortTable],
+    exports: Sequence[Export],
     keys: SiteKeys,
 ) -> Iterator[CohortAnswerer]:
     """A full export is matched by its id, which covers its content.
@@ -175,35 +191,58 @@ def _match_cohorts(
     The id of added records also covers the site's ledger, so they are matched by their count: to one of the
     remaining exports, or to the first few.
     """
-    remaining = {index: compute_content_digest(table) for index, table in enumerate(tables)}
-    create_mechanism, additions = create_keyed_factory(keys), []
-    digests = dict(remaining)
+    create_mechanism, additions, remaining = create_keyed_factory(keys), [], list(range(len(exports)))
+    # By index of an export. One dictionary may refuse a file that was frozen under another.
+    errors: dict[int, InputError] = {}
+
+    @cache
+    def read_export(
+        index: int, dictionary: Dictionary, names: tuple[str, ...]
+    ) -> tuple[CohortTable, str] | None:
+        """Also return the digest of its content."""
+        try:
+            export = exports[index]
+            table = export.open_table(dictionary, names) if isinstance(export, ExportFile) else export
+            return table, compute_content_digest(table)
+        except InputError as error:
+            errors[index] = error
+            return None
+
     for cohort, dictionary in cohorts:
-        for index, digest in digests.items():
-            described = keys.describe_cohort(digest, dictionary, cohort.variable_names, cohort.noise_plan)
-            if described.cohort_id == cohort.cohort_id:
-                remaining.pop(index, None)
-                yield CohortAnswerer(tables[index], dictionary, cohort, create_mechanism)
-                break
+        for index in range(len(exports)):
+            if content := read_export(index, dictionary, cohort.variable_names):
+                table, digest = content
+                described = keys.describe_cohort(digest, dictionary, cohort.variable_names, cohort.noise_plan)
+                if described.cohort_id == cohort.cohort_id:
+                    remaining = [item for item in remaining if item != index]
+                    yield CohortAnswerer(table, dictionary, cohort, create_mechanism)
+                    break
         else:
             additions.append((cohort, dictionary))
     # The study's own file is a full export. A population's cohort has its source's id in place of a digest.
-    indices = [index for index in remaining if index or any(item.population for _, item in additions)]
+    remaining = [index for index in remaining if index or any(item.population for _, item in additions)]
     for cohort, dictionary in additions:
+        tables = {
+            index: content[0]
+            for index in remaining
+            if (content := read_export(index, dictionary, cohort.variable_names))
+        }
+        indices = list(tables)
         for group in [
             *([index] for index in indices),
             *(indices[:end] for end in range(2, len(indices) + 1)),
         ]:
             table = ConcatenatedTable([tables[index] for index in group], dictionary, cohort.variable_names)
             if _has_count(answerer := CohortAnswerer(table, dictionary, cohort, create_mechanism), cohort):
-                indices = [index for index in indices if index not in group]
+                remaining = [index for index in remaining if index not in group]
                 yield answerer
                 break
         else:
             raise InputError(
                 f"no exports of site {site!r} give its cohort {cohort.cohort_id}, so the reference cannot "
-                "equal the graph. Either the records, dictionary, approved variables or seed differ, or "
-                "--additions lacks the site's additions, in order, or an earlier export of the plan"
+                "equal the graph. Either the records or the seed differ, or --additions lacks the site's "
+                "additions, in order, or an earlier export of the plan"
+                + "".join(f". One export is unreadable: {error}" for error in errors.values())
             )
 
 
