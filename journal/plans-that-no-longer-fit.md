@@ -40,6 +40,24 @@ These were compared by reasoning, unless they have numbers.
   in a study of 8 variables, 6 pairs were `unresolved`, 2 of them true edges. The search now first asks each family whether it separates such a parent given its own members, and applies the rounds again. That left none.
 - **A first test of the missing reversal passed without its check,** because the moments' bound on censoring already covered two competing events. The test now uses an event with a continuous effect.
 
+## Sources that were replaced
+
+A site can [replace a wrong export without retracting it](bugs/replaced-export-leaves-false-edges.md). Its name stays in the roster, so its plan counted as intact. No offer tells a correction from a refresh, so the records must.
+The first round's start coefficients are the slopes of its sources, and the roster's moments give the present ones. No answer of a replaced cohort is read.
+
+The wrong exports below have 30% or 45% of the records, with two columns swapped or a binary variable reversed. The cost is on ordinary staggered refreshes of clinical studies with 60 or 120 variables.
+
+| Option | Wrong exports | Cost in confirmed edges |
+|---|---|---|
+| Count cohorts instead of names, at a fifth of the records | Not run | Up to 20% (144 of 181) |
+| Compare the slopes of each family's members | Misses a parent that the wrong export hid: 3 false edges | None in 4 nights |
+| Add the search's parents that the family lacks, and keep the plan's order | A stale order put the common cause after both effects: 1 false edge | None in 2 nights |
+| Resample the order, with parents from one fitted graph | No false edge | Up to 8%, since a fitted graph has parents that no derivation would choose |
+| The same with the search's final parents | No false edge | Up to 4%, since family answers add parents that the first round could not know |
+| **The same with the parents that the moments propose under the plan's order,** as in its derivation | No false edge in 8 of 8 on unused seeds; 21 to 27 of 27 true edges stay `adjacent` | Equal counts in 10 of 10 nights |
+
+The comparison takes about 0.5 s of a search of 3 to 5 s at 120 variables, and none while the roster has all sources. It skips categorical variables, whose contrasts differ between summaries, and compares only first features.
+
 ## The oracle
 
 `python -m checker.plan_histories` draws two years of staggered refreshes, a joiner with a variable of its own, a departure and return, outages, a corrected export, tiers, a removed variable and additions.

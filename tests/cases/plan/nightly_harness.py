@@ -43,6 +43,7 @@ ARGUMENTS = _parser.parse_args()
 EXECUTABLE = os.path.abspath(shutil.which(ARGUMENTS.executable) or ARGUMENTS.executable)
 IS_CONTROL = ARGUMENTS.control
 START_TIME = time.monotonic()
+FIRST_PORT = int(os.environ.get("FIRST_PORT", 23000))
 DICTIONARY_COLUMNS = ("name", "type", "levels", "tier", "cut_points")
 
 # Sixteen variables that every study has beside those of its scenario, and that are independent of those.
@@ -87,11 +88,11 @@ def wait_until(predicate, timeout, interval=0.25):
 
 
 def find_free_port():
-    for port in random.sample(range(23000, 24000), 200):
+    for port in random.sample(range(FIRST_PORT, FIRST_PORT + 1000), 200):
         with socket.socket() as probe, contextlib.suppress(OSError):
             probe.bind(("127.0.0.1", port))
             return port
-    raise RuntimeError("no free port in 23000-23999")
+    raise RuntimeError(f"no free port in {FIRST_PORT}-{FIRST_PORT + 999}")
 
 
 def create_generator(*labels):

@@ -1,7 +1,7 @@
 """A plan outlasts its sources, its order and its variables. So a pair can lack its family test."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from itertools import combinations
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
@@ -19,7 +19,7 @@ _MIN_CAUSE_CORRELATION = 0.03
 _FULL_BUDGET_SHARE = 0.8
 # A product with a smaller effect confounds no pair.
 _MIN_PRODUCT_EFFECT = 0.02
-# A family whose sources have left must have the products of this many of a pair's strongest common causes.
+# An outdated family must have the products of this many of a pair's strongest common causes.
 _MAX_FACTOR_COUNT = 3
 
 
@@ -31,12 +31,12 @@ def check_missing_families(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     }
     # The sites of a partial test have excluded the products of its set.
     confirmed_pairs = {pair for pair, test in partial_tests.items() if test.verdict == Verdict.DEPENDENT}
-    has_spare_budget = _has_spare_budget(evidence)
+    has_spare_budget, outdated = _has_spare_budget(evidence), _find_outdated_regressions(evidence)
     pairs = evidence.lost_pairs | (_list_unplanned_pairs(evidence) if has_spare_budget else set())
-    for pair in sorted(pairs | _list_misplanned_pairs(evidence)):
+    for pair in sorted(pairs | _list_misplanned_pairs(evidence, outdated)):
         test = evidence.tests[pair]
         if test.verdict == Verdict.DEPENDENT:
-            is_open = pair not in confirmed_pairs and _may_share_product(evidence, test)
+            is_open = pair not in confirmed_pairs and _may_share_product(evidence, test, outdated)
         elif test.verdict == Verdict.INDEPENDENT:
             # No moment test has the learned shapes.
             is_open = evidence.summary.has_shapes(pair[0]) and pair[0] in evidence.parents[pair[1]]
@@ -95,21 +95,32 @@ def _list_unplanned_pairs(evidence: Evidence) -> set[Pair]:
     } - evidence.covered_pairs
 
 
-def _list_misplanned_pairs(evidence: Evidence) -> set[Pair]:
-    """Return the edges with a family whose sources have left, unless one with the right products decides.
+def _find_outdated_regressions(evidence: Evidence) -> set[int]:
+    """Return the indices of the regressions whose sources have left, or had other slopes than the roster."""
+    tester = evidence.tester
+    return {
+        index
+        for index, item in tester.coverage.rounds.items()
+        if item.has_lost_sources or tester.regressions[index].child in item.changed_variables
+    }
 
-    The records of a departed site may have been wrong, and then so is their choice of the products.
+
+def _list_misplanned_pairs(evidence: Evidence, outdated: Set[int]) -> set[Pair]:
+    """Return the edges with an `outdated` family, unless one with the right products decides.
+
+    The records that were removed may have been wrong, and then so is their choice of the products.
     """
-    rounds = evidence.tester.coverage.rounds
-    indices = {index for index, item in rounds.items() if item.has_lost_sources}
-    tests = (evidence.tests[key.pair] for key in evidence.parent_keys if key.regression in indices)
+    tests = (evidence.tests[key.pair] for key in evidence.parent_keys if key.regression in outdated)
     return {
         test.key.pair
         for test in tests
         if test.verdict == Verdict.DEPENDENT
         and (
             test.key.regression is None
-            or not _has_main_products(evidence, test.key.regression, _list_common_causes(evidence, test))
+            or (
+                test.key.regression in outdated
+                and not _has_main_products(evidence, test.key.regression, _list_common_causes(evidence, test))
+            )
         )
     }
 
@@ -127,13 +138,11 @@ def _list_common_causes(evidence: Evidence, test: Test) -> list[int]:
 
 def _has_main_products(evidence: Evidence, index: int, causes: Sequence[int]) -> bool:
     """Return whether the regression has the products of `causes` that the roster's own sites would choose."""
-    if not evidence.tester.coverage.rounds[index].has_lost_sources:
-        return True
     products = {frozenset(item.variable for item in term) for term in evidence.tester.get_term_effects(index)}
     return products.issuperset(map(frozenset, combinations(causes[:_MAX_FACTOR_COUNT], 2)))
 
 
-def _may_share_product(evidence: Evidence, test: Test) -> bool:
+def _may_share_product(evidence: Evidence, test: Test, outdated: Set[int]) -> bool:
     """Return whether both ends have two common causes, whose product no family of an end has excluded."""
     (x, y, given, _), tester = test.key, evidence.tester
     causes = _list_common_causes(evidence, test)
@@ -151,7 +160,7 @@ def _may_share_product(evidence: Evidence, test: Test) -> bool:
         and item.members.issuperset(causes)
         and tester.coverage.is_covered(index, x, y)
         and tester.get_term_effects(index)
-        and _has_main_products(evidence, index, causes)
+        and (index not in outdated or _has_main_products(evidence, index, causes))
     ]
     measured = {tester.regressions[index].child for index in indices}
     affected = {tester.regressions[index].child for index in indices if has_products(index)}

@@ -28,6 +28,10 @@ class AnsweredRound(NamedTuple):
     is_answered: NDArray[np.bool_]
     # Sites that have left had a large share of the records from which the round was derived.
     has_lost_sources: bool
+    # The roster lacks a cohort from which the round was derived.
+    has_replaced_sources: bool
+    # The search sets these, by its own indices: their families had other slopes in the sources.
+    changed_variables: frozenset[int] = frozenset()
 
 
 class PlanOrders(NamedTuple):
@@ -73,6 +77,14 @@ def iterate_answered_rounds(roster: Roster) -> Iterator[tuple[PlanRound, int, in
 
 def has_lost_sources(roster: Roster, plan_round: PlanRound) -> bool:
     return not _has_share(plan_round.sources, roster.sites, _MIN_REMAINING_SHARE)
+
+
+def has_replaced_sources(roster: Roster, plan_round: PlanRound) -> bool:
+    source_ids, current_ids = (
+        {(site.name, cohort.cohort_id) for site in sites for cohort in site.cohorts}
+        for sites in (plan_round.sources, roster.sites)
+    )
+    return not source_ids <= current_ids
 
 
 def describe_orders(
