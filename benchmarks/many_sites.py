@@ -20,7 +20,6 @@ import sys
 import threading
 import time
 from collections import defaultdict, deque
-from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from urllib.parse import quote, urlsplit
@@ -155,6 +154,7 @@ class CopyingSite(ScriptedSite):
             except (OSError, EOFError):
                 sys.stderr.write(f"request failed: {method} {target[:20]}\n")
                 self.failed_urls.add(url)
+                timeout = max(min(2 * timeout, 30), timeout)
             self.url = next_url if self.url == url else self.url
             await asyncio.sleep(0.1)
 
@@ -185,15 +185,18 @@ class CopyingSite(ScriptedSite):
                 self.batch_queue.put_nowait(batch)
 
     async def send_heartbeats(self):
-        content = messages.encode_message(messages.WorkPoll((), 0, is_heartbeat=True))
+        content, timeout = messages.encode_message(messages.WorkPoll((), 0, is_heartbeat=True)), 10
         while True:
             await asyncio.sleep(0.25)
             if time.monotonic() - self.polled_at > 2.5 + (self.poll_duration - 1) * 2 / 3:
                 self.polled_at = time.monotonic()
-                with suppress(OSError, EOFError):
+                try:
                     await asyncio.wait_for(
-                        self.send_attempt(self.url, "POST", messages.WORK_PATH, content), 10
+                        self.send_attempt(self.url, "POST", messages.WORK_PATH, content), timeout
                     )
+                    timeout = 10
+                except (OSError, EOFError):
+                    timeout = min(2 * timeout, 30)
 
     def append_entry(self, entry):
         self.entry, self._head = entry, (self._head[0] + 1, entry.digest)

@@ -5,11 +5,12 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import parse_qs, urlsplit
 
+import httpx
 import pytest
 
 from fedcausal.api import site_messages as messages
 from fedcausal.site.service.leader_connection import LeaderConnection
-from fedcausal.transport.connection import Credential
+from fedcausal.transport.connection import Connection, Credential
 from fedcausal.transport.credentials import create_authority, issue_replica_certificate
 from testbed.coordinator_cluster import wait_until
 
@@ -156,3 +157,23 @@ def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(re
         leader.update_state(is_paused=False)
         connection.send_heartbeat(b"poll")
         wait_until(lambda: not connection._list_unreachable_urls())
+
+
+def test_timeout_of_a_request_doubles_after_each_one_that_expired(monkeypatch):
+    def send_attempt(connection, route, request):
+        timeouts.append(request.response_timeout)
+        if errors:
+            raise errors.pop(0)("no response")
+        return httpx.Response(204)
+
+    timeouts, errors = [], [httpx.ReadTimeout, httpx.ConnectError, *[httpx.ConnectTimeout] * 4]
+    monkeypatch.setattr(Connection, "_send_attempt", send_attempt)
+    monkeypatch.setattr(LeaderConnection, "_watch_replica", lambda connection, url: None)
+    credential = Credential("north", "site", "token", "test", ("https://replica",), AUTHORITY.certificate_pem)
+    with contextlib.closing(LeaderConnection(credential, TIMEOUT, 1000)) as connection:
+        for _ in range(2):
+            connection.send_request("GET", "/path", response_timeout=3)
+        errors += [httpx.ReadTimeout] * 3
+        for _ in range(5):
+            connection.send_heartbeat(b"poll")
+    assert timeouts == [3, 6, 6, 12, 24, 30, 30, 3, 10, 20, 30, 30, 10]

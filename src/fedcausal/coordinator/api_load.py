@@ -9,13 +9,15 @@ from fedcausal.replication.keepalive import MAX_STALL_SECONDS
 BUSY_RESPONSE_COUNT = 60
 # Seconds that the replica's probe of its own listener may take. Without load it takes a hundredth of this.
 _MAX_LOCAL_PROBE_DURATION = 0.5
+# Seconds. A pass through the uploads of 500 sites has neither a new request nor a response.
+_ACTIVITY_DURATION = 7.0
 
 
 class ApiLoad:
     """Times are by the monotonic clock."""
 
     def __init__(self) -> None:
-        self._connected_at = self._backlogged_at = -math.inf
+        self._connected_at = self._backlogged_at = self._active_at = -math.inf
         # Infinite unless a probe of the own listener is in progress.
         self._local_probe_started_at = math.inf
         self._response_times: deque[float] = deque([-math.inf], maxlen=BUSY_RESPONSE_COUNT)
@@ -24,18 +26,20 @@ class ApiLoad:
 
     def record_connection(self, now: float) -> None:
         self._connected_at = now
-        self._event_times.append(now)
+        self.record_request(now)
 
     def record_request(self, now: float) -> None:
         self._event_times.append(now)
+        if now - self._event_times[0] < MAX_STALL_SECONDS:
+            self._active_at = now
 
     def record_response(self, status_code: int, now: float) -> None:
         if status_code < 400:
             self._response_times.append(now)
-            self._event_times.append(now)
+            self.record_request(now)
 
     def is_active(self, now: float) -> bool:
-        return now - self._event_times[0] < MAX_STALL_SECONDS
+        return now - self._active_at < _ACTIVITY_DURATION
 
     def is_busy(self, now: float) -> bool:
         """Connections that were opened earlier can work while the port admits no new one.

@@ -103,7 +103,7 @@ class Transfer:
     def __init__(self, output: IO[bytes] | None = None) -> None:
         self.output = output
         self.attempt = Attempt()
-        # How often the request has left a replica that did not respond to a probe.
+        # How often the request has left a replica that did not respond in time, or to a probe.
         self.abandoned_count = 0
         # The largest size that `output` has had. Bytes that arrive a second time are no progress.
         self.max_byte_count = 0

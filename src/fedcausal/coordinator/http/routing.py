@@ -304,9 +304,11 @@ async def _forward_request(
         | {_FORWARDED_HEADER: "1", _WRITE_NUMBER_HEADER: str(_get_preceding_write_number(request))},
         encoding="latin-1",
     )
+    is_backlogged = node.store.log.is_api_backlogged(node.store.log.get_status().leader_id or "")
+    timeout = httpx.Timeout(_FORWARDING_TIMEOUT.read) if is_backlogged else _FORWARDING_TIMEOUT
     forwarding = asyncio.create_task(
         node.peer_client.request(
-            request.method, url, content=body, params=parameters, headers=headers, timeout=_FORWARDING_TIMEOUT
+            request.method, url, content=body, params=parameters, headers=headers, timeout=timeout
         )
     )
     # A paused or unreachable leader would otherwise hold the request for the client's whole timeout.

@@ -3,6 +3,7 @@
 import threading
 from concurrent.futures import Future
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 import httpx
@@ -22,6 +23,7 @@ _MIN_WATCH_INTERVAL = 0.01
 _MAX_ATTEMPT_COUNT = 16
 _HEARTBEAT_TIMEOUT = 10.0
 _MAX_CONNECT_TIMEOUT = 8.0
+_MAX_EXTENDED_TIMEOUT = 30.0
 # RuntimeError is raised once the connection is closed.
 _ATTEMPT_ERRORS = (
     httpx.RequestError,
@@ -31,6 +33,15 @@ _ATTEMPT_ERRORS = (
     UnicodeError,
     OverflowError,
 )
+
+
+def _extend_timeout(request: Request) -> Request:
+    """Double the timeout after each one that expired.
+
+    A retry costs a slow leader a TLS handshake. At a constant rate, the retries of 500 sites keep it slow.
+    """
+    factor, timeout = 2 ** min(request.transfer.abandoned_count, 8), request.response_timeout
+    return replace(request, response_timeout=max(min(factor * timeout, _MAX_EXTENDED_TIMEOUT), timeout))
 
 
 class LeaderConnection(Connection):
@@ -51,6 +62,9 @@ class LeaderConnection(Connection):
         super().__init__(credential, retry_timeout, max_response_size, witness, study_name)
         self._announced_route: Route | None = None
         self._is_watching = True
+        self._direct_heartbeat: Future[None] | None = None
+        # By base URL, since the last response to a heartbeat.
+        self._heartbeat_timeout_counts: dict[str, int] = {}
         self._attempt_slots = threading.Semaphore(_MAX_ATTEMPT_COUNT)
         for url in credential.urls:
             threading.Thread(target=self._watch_replica, args=(url,), daemon=True).start()
@@ -71,16 +85,20 @@ class LeaderConnection(Connection):
         So the leader gets a heartbeat too, and its response ends the forwarding.
         """
         route, leader_route = self._route, self._announced_route
-        if leader_route and leader_route.url != route.url:
-            run_in_background(partial(self._send_heartbeat, leader_route, content))
+        is_waiting = self._direct_heartbeat is not None and not self._direct_heartbeat.done()
+        if leader_route and leader_route.url != route.url and not is_waiting:
+            self._direct_heartbeat = run_in_background(partial(self._send_heartbeat, leader_route, content))
         self._send_heartbeat(route, content)
 
     def _send_heartbeat(self, route: Route, content: bytes) -> None:
         request = Request("POST", messages.WORK_PATH, _HEARTBEAT_TIMEOUT, content, messages.CONTENT_TYPE)
-        with suppress(*_ATTEMPT_ERRORS):
+        request.transfer.abandoned_count = self._heartbeat_timeout_counts.pop(route.url, 0)
+        try:
             if self._send_attempt(route, request).is_success:
                 with self._condition:
                     self._failure_times.pop(route.url, None)
+        except _ATTEMPT_ERRORS:
+            self._heartbeat_timeout_counts[route.url] = request.transfer.abandoned_count
 
     def _keeps_spare_channel(self, request: Request) -> bool:
         """All sites send a charge beside their poll at the start of a round, which must need no handshake."""
@@ -88,7 +106,8 @@ class LeaderConnection(Connection):
 
     def _get_connect_timeout(self, request: Request) -> float:
         """A handshake waits for a busy leader as a request does, and its retry would only add load."""
-        return min(request.response_timeout, _MAX_CONNECT_TIMEOUT)
+        timeout = request.response_timeout
+        return timeout if request.transfer.abandoned_count else min(timeout, _MAX_CONNECT_TIMEOUT)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """An abandoned attempt is closed. One that is still connecting ends in its own thread."""
@@ -99,8 +118,9 @@ class LeaderConnection(Connection):
 
         def run_attempt() -> None:
             try:
-                outcome.set_result(send_attempt(route, request))
+                outcome.set_result(send_attempt(route, _extend_timeout(request)))
             except BaseException as error:
+                request.transfer.abandoned_count += isinstance(error, httpx.TimeoutException)
                 outcome.set_exception(error)
             self._attempt_slots.release()
             with self._condition:
