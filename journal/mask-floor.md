@@ -1,6 +1,6 @@
 # The noise floor for masks
 
-**Status:** implemented in `experiments/answer_version_5/noise_floor.patch`, and not released, because it changes answers. A model wrote it, and nobody has reviewed the argument.
+**Status:** released as answer version 5, which the tables call the patch. A model wrote it, and another one reviewed it.
 
 ## The problem
 
@@ -46,7 +46,7 @@ The script's printed deviation stays at 6 to 7, because it does not read `mask_n
 
 ## Accuracy
 
-`floor_accuracy.py` ran each search on 4 sites at the yearly price. Seeds 11 to 14 served for the design. The figures in this section are means over seeds 21 to 26, which did not.
+`experiments/floor_accuracy.py` ran each search on 4 sites at the yearly price. Seeds 11 to 14 served for the design. The figures in this section are means over seeds 21 to 26, which did not.
 
 **Panels:** 160,000 records of 100 variables, of which 80 are in four panels that about 5% to 75% of the records lack.
 

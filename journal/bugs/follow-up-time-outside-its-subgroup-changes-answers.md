@@ -1,4 +1,4 @@
-# Open: a follow-up time outside its outcome's subgroup changes the answers
+# A follow-up time outside its outcome's subgroup changes the answers
 
 **Found by** an independent test, by a model: `subgroup_time_changes_answers.py`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `queries/subgroups.py` removes the outcome outside the subgroup, but not its time. The time's marginal then describes the zeros.
 
-**Fix.** Not released, because it changes the marginal answer. In `experiments/answer_version_5/noise_floor.patch`, a time exists only where one of its outcomes applies. With it, the script and its control exit with 0.
+**Fix.** In answer version 5, a time exists only where one of its outcomes applies. The first version of the fix changed only `read_block`, and its test passed, but the marginals read packed blocks, which bypassed it.
 
-**Test.** `test_time_outside_the_subgroups_of_all_its_outcomes_is_missing`, an expected failure.
+**Test.** `tests/queries/test_subgroup_times.py`.

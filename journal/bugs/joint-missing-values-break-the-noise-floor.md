@@ -1,4 +1,4 @@
-# Open: variables that are missing together, or a subgroup's variables, break the noise floor
+# Variables that are missing together, or a subgroup's variables, break the noise floor
 
 **Found by** an independent test, by a model: `joint_missing_values_break_noise_floor.py`, also with `--subgroups`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `queries/moment/copies.py` takes two masks as equal only if their noisy product has 6 deviations, which is about 4,000 records there. It does not read the dictionary's subgroups.
 
-**Fix.** Not released, because it changes the moment answer. `experiments/answer_version_5/noise_floor.patch` has it, and [the journal](../mask-floor.md) its argument and cost.
+**Fix.** In answer version 5, masks count as equal until the released counts exclude it. [The journal](../mask-floor.md) has the argument and the cost.
 
-**Test.** `test_records_that_lack_two_panels_keep_the_floor`, an expected failure with and without declared subgroups.
+**Test.** `test_records_that_lack_two_panels_keep_the_floor`, with and without declared subgroups, and `tests/queries/test_mask_groups.py`.

@@ -1,4 +1,4 @@
-# Open: the profiles of whole numbers exceed their share of the noise floor
+# The profiles of whole numbers exceed their share of the noise floor
 
 **Found by** [a review](../privacy-review-of-answer-version-4.md), by a model.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `queries/profile/release.py` bounds a record's move between adjacent bins of one owner. Whole numbers can be two bins apart, and equal owners repeat the move.
 
-**Fix.** Not released, because it changes the profile answer. `experiments/answer_version_5/noise_floor.patch` has it, and [the journal](../mask-floor.md#profiles) its cost.
+**Fix.** In answer version 5, the bound allows a move between any two bins, in every owner that may be a copy. [The journal](../mask-floor.md#profiles) has its cost.
 
-**Test.** `test_profiles_of_whole_numbers_keep_the_floor`, an expected failure.
+**Test.** `test_profiles_of_whole_numbers_keep_the_floor`.

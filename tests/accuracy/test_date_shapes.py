@@ -70,7 +70,7 @@ def test_season_is_adjusted_for_in_the_years_with_few_admissions(growth_factor, 
 )
 def test_shape_that_differs_between_sites_gives_no_false_edge(compute_means, is_date):
     case = create_case(lambda rng, count, index: draw_days(rng, count, 4), compute_means, is_date)
-    assert list_errors(case, search_case(case, (150_000,) * 6).graph) == []
+    assert list_errors(case, search_case(case, (150_000,) * 6, 4).graph) == []
 
 
 def test_weak_edge_among_the_effects_of_local_waves_is_adjacent():

@@ -30,4 +30,4 @@ def test_many_effects_of_a_hidden_cause_do_not_separate_two_further_ones():
 
     case = Case(generate_effects, " ".join(f"hidden>{name}" for name in loadings))
 
-    assert not search_case(case, (8000,) * 3).graph.separated
+    assert not search_case(case, (8000,) * 3, 11).graph.separated

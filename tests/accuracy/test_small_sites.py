@@ -36,7 +36,6 @@ def test_small_sites_do_not_shrink_the_strength_of_an_edge(sites):
     assert [test for test in tests if not test.effect_lower < np.sqrt(0.5) < test.effect_upper] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fix changes the sites' answers")
 def test_site_releases_no_collapsed_quantiles(sites):
     cohorts = Consortium(sites.build_summary_roster(), sites, ()).cohorts
     marginals = [item for cohort in cohorts for item in cohort.all_marginals if item.quantiles.any()]

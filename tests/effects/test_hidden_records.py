@@ -42,7 +42,7 @@ def draw_columns(rng):
 
 @cache
 def get_study():
-    return create_study(draw_columns, site_count=6)
+    return create_study(draw_columns, seed=2, site_count=6)
 
 
 def assert_covers(effect, expected):
@@ -89,7 +89,7 @@ def test_regression_of_the_search_allows_for_a_level_that_only_some_sites_releas
         return columns | {"ward": columns["ward"] == 2}
 
     tiers = [Tier(name, rank) for rank, name in enumerate(["ward", "drug", "score"])]
-    study = create_study(draw_binary_ward, site_count=6, tiers=tiers)
+    study = create_study(draw_binary_ward, seed=2, site_count=6, tiers=tiers)
     [effect] = study.read_effects("drug", "score", ["ward"])
     assert effect.source == "family" and len(effect.sites) == 6
     assert all(row.lower < 0.2 < row.upper for row in effect.sites), effect.sites

@@ -80,7 +80,7 @@ def create_risk_study():
             "stage": np.digitize(latent, [-0.5, 1.5]),
         }
 
-    return create_study(draw_columns, discrete_type="ordinal")
+    return create_study(draw_columns, seed=2, discrete_type="ordinal")
 
 
 def test_risk_difference_and_risk_ratio():

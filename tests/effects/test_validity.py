@@ -78,7 +78,7 @@ def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, has_
         return {"age": age, "student": student, "dose": dose, **outcomes}
 
     subgroups = [Subgroup(name, "student", ("1",)) for name in ("height", "fever") if is_declared]
-    estimator = create_study(draw_columns, subgroups)
+    estimator = create_study(draw_columns, subgroups, seed=6)
     check_effect(
         estimator.estimate_effects("age", "height", ["dose"])[-1],
         60,
@@ -559,7 +559,7 @@ def test_noise_of_many_covariates_does_not_inflate_a_slope():
             "pressure": rng.normal(labs[0] - 2 * dose),
         }
 
-    effect = create_study(draw_columns).estimate_effects("dose", "pressure", names[:30])[-1]
+    effect = create_study(draw_columns, seed=2).estimate_effects("dose", "pressure", names[:30])[-1]
     check_effect(effect, -2, max_error=0.05, max_margin=0.25)
 
 

@@ -34,7 +34,6 @@ def build_panels(item_count, missing_count, is_declared, row_count=20_000):
     return MemoryTable(columns), build_dictionary(variables, subgroups=subgroups)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the noise hides that the masks are equal")
 @pytest.mark.parametrize("is_declared", [False, True], ids=["missing", "subgroups"])
 def test_records_that_lack_two_panels_keep_the_floor(is_declared):
     """Each product of two panels' masks is that count, so their variance is that of the noise."""
@@ -47,7 +46,6 @@ def test_records_that_lack_two_panels_keep_the_floor(is_declared):
     assert products.size / products.var() <= get_max_precision("moments")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound assumes adjacent bins of one owner")
 @pytest.mark.parametrize("owner_count", [1, 8])
 def test_profiles_of_whole_numbers_keep_the_floor(owner_count):
     """The contrast exchanges the levels of two records whose owners are 1 apart, which is two bins."""

@@ -1,11 +1,13 @@
 """A follow-up time exists only in the subgroups of its outcomes."""
 
 import numpy as np
-import pytest
 
 from fedcausal.ingest.table import MemoryTable
 from fedcausal.protocol.dictionary import FollowUp, Subgroup, Variable, build_dictionary
+from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.executor import apply_declarations
+from fedcausal.queries.marginal.answer import decode_time_marginals
+from tests.queries.replay import answer_summaries
 
 
 def read_times(selectors):
@@ -22,7 +24,6 @@ def read_times(selectors):
     return times
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the outcome is masked")
 def test_time_outside_the_subgroups_of_all_its_outcomes_is_missing():
     np.testing.assert_array_equal(read_times({"relapse": "cancer"}), [10, np.nan, np.nan, 40])
     np.testing.assert_array_equal(read_times({"relapse": "cancer", "fall": "stroke"}), [10, 20, np.nan, 40])
@@ -30,3 +31,19 @@ def test_time_outside_the_subgroups_of_all_its_outcomes_is_missing():
 
 def test_time_of_an_outcome_without_a_subgroup_is_kept():
     np.testing.assert_array_equal(read_times({"relapse": "cancer", "death": None}), [10, 20, 0, 40])
+
+
+def test_marginal_of_a_time_describes_only_the_subgroup():
+    """The marginals read packed blocks, which bypass `read_block` for the columns without a transform."""
+    generator = np.random.default_rng(0)
+    has_cancer, has_relapse = (generator.random((2, 40_000)) < 0.25).astype(np.uint8)
+    days = np.float32(has_cancer * generator.uniform(50, 90, len(has_cancer)))
+    dictionary = build_dictionary(
+        [Variable(name, "binary", ("0", "1")) for name in ("cancer", "relapse")],
+        subgroups=[Subgroup("relapse", "cancer", ("1",))],
+        follow_ups=[FollowUp("relapse", "days", 100.0)],
+    )
+    table = MemoryTable({"cancer": has_cancer, "relapse": has_relapse, "days": days})
+    answer = answer_summaries(table, dictionary, NoisePlan())["marginals"]
+    [marginal] = decode_time_marginals(dictionary, dictionary.names, answer)
+    assert marginal.zero_count == 0 and abs(marginal.observed_count - int(has_cancer.sum())) < 500

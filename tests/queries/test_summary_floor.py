@@ -136,11 +136,12 @@ def test_few_values_of_a_small_cohort_stay_within_the_floor(shares):
     assert measure_moment_share(shares, 10_000, 10) <= 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the noisy quantiles of a small cohort show no tie"
+@pytest.mark.parametrize("row_count", [2500, 5000, 10_000, 30_000])
+@pytest.mark.parametrize(
+    "shares", [ISOLATED_VALUE, {5: 0.1, 30: 0.02, 1: 0.2, 2: 0.3, 3: 0.2, 4: 0.18}], ids=str
 )
-def test_isolated_value_of_a_small_cohort_stays_within_the_floor():
-    assert max(measure_moment_share(ISOLATED_VALUE, 10_000, count) for count in (10, 50)) <= 1
+def test_isolated_value_of_a_small_cohort_stays_within_the_floor(shares, row_count):
+    assert max(measure_moment_share(shares, row_count, count) for count in (10, 50)) <= 1
 
 
 @pytest.mark.parametrize(("x_count", "y_count", "share"), [(8, 1, 0.03), (3, 3, 0.03), (20, 2, 0.4)])
@@ -193,15 +194,16 @@ def test_masks_of_variables_that_are_missing_together_give_a_cell_no_more_precis
         np.ptp(item.table[0, :2]) / FEATURE_UNIT
         for item in build_feature_maps(marginals, answers["marginals"])[:2]
     ]
-    deviation = answer["noise_deviation"][0]
-    information = (jumps[0] ** 2 + incomplete_count) * jumps[1] ** 2 / deviation**2
+    jumps *= answer["feature_scales"][:2]
+    deviation, ratios = answer["noise_deviation"][0], answer["mask_noise_ratios"][2:]
+    information = (jumps[0] ** 2 + (ratios**-2).sum()) * jumps[1] ** 2 / deviation**2
     assert information <= 1.0001 * get_round_price(plan.price, "moments", 10).floor_share / 10**2
     # The masks' products with each other and with the intercept are all one count.
     if incomplete_count == 20:
         masks = 2 + np.cumsum(answer["feature_counts"][2:].astype(int) + 1)
         rows, entry_columns = (masks[indices] for indices in np.tril_indices(len(masks), -1))
         assert answer["gram"][rows * (rows + 1) // 2 + entry_columns].std() == pytest.approx(
-            deviation, rel=0.2
+            deviation * ratios.mean() ** 2, rel=0.2
         )
 
 

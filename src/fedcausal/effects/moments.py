@@ -12,6 +12,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.features import MISSING_MASK, NO_MASK, OBSERVED_MASK
+from fedcausal.queries.moment.mask_floor import get_mask_noise_ratios
 
 # A count or a variance is used only if it exceeds this many standard deviations of its noise.
 MIN_SIGNAL_TO_NOISE = 4.0
@@ -61,6 +62,7 @@ class MomentTable:
         )
         shape = 4, len(cohorts), len(dictionary.names)
         self.feature_counts, self._starts, self._mask_kinds, self._positions = np.zeros(shape, np.intp)
+        self._mask_noise_ratios = np.ones(shape[1:])
         for row, (cohort, answer) in enumerate(zip(cohorts, answers, strict=True)):
             columns = [dictionary.get_index(name) for name in cohort.variable_names]
             # The intercept comes first, and a variable's mask follows its features.
@@ -69,6 +71,7 @@ class MomentTable:
             self._starts[row, columns] = 1 + np.cumsum(sizes) - sizes
             self._mask_kinds[row, columns] = answer["mask_kinds"]
             self._positions[row, columns] = np.arange(len(columns))
+            self._mask_noise_ratios[row, columns] = get_mask_noise_ratios(answer)
 
     def find_value_cohorts(self, variables: Sequence[int]) -> NDArray[np.intp]:
         """Return the cohorts whose features express the values of all `variables`.
@@ -100,7 +103,12 @@ class MomentTable:
         products, sums, pair_counts = _sum_over_observed(gram, kinds, owners)
         pair_counts *= 1 - self._gather("gated_pairs", cohorts, self._positions[selection])
         record_counts = pair_counts.min(axis=(1, 2))
-        record_counts[record_counts < self._min_counts[cohorts]] = 0
+        ratios = self._mask_noise_ratios[selection]
+        count_deviations = self._deviations[cohorts, None, None] * ratios[:, :, None] * ratios[:, None, :]
+        record_counts[
+            (record_counts < self._min_counts[cohorts])
+            | (pair_counts < MIN_SIGNAL_TO_NOISE * count_deviations).any(axis=(1, 2))
+        ] = 0
         pair_counts = np.maximum(pair_counts, self._min_counts[cohorts, None, None])
         means = sums / pair_counts[:, owners]
         blocks = [slice(0, widths[0]), slice(widths[0], len(owners))]
@@ -115,7 +123,7 @@ class MomentTable:
         # The noise can make a small cohort's total negative.
         totals = np.maximum(gram[:, :1, :1], self._min_counts[cohorts, None, None])
         if (kinds != NO_MASK).any():
-            covariances -= _explain_by_masks(means, pair_counts, totals, deviations, owners, kinds)
+            covariances -= _explain_by_masks(means, pair_counts, totals, count_deviations, owners, kinds)
         has_both = is_present[:, :, None] & is_present[:, None, :]
         own_means = means[:, np.arange(len(owners)), owners]
         variances = np.einsum("cii->ci", products * inverse_counts) - own_means**2
@@ -128,7 +136,7 @@ class MomentTable:
             covariances=np.where(has_both, covariances, np.eye(len(owners))),
             noise=deviations * inverse_counts * has_both,
             pair_means=pair_means * is_present,
-            pair_mean_noise=deviations[:, 0] / both_counts * np.ones(len(owners)),
+            pair_mean_noise=deviations[:, 0] / both_counts * ratios[:, 1 - owners],
             own_means=own_means * is_present,
             own_variances=variances * is_present,
             record_counts=record_counts,

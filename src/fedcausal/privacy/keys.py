@@ -9,7 +9,7 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.extraction import Extraction
-from fedcausal.protocol.roster import ANSWER_CODE_VERSION, Cohort, NoisePlan
+from fedcausal.protocol.roster import MIN_ANSWER_CODE_VERSION, Cohort, NoisePlan
 from fedcausal.protocol.study_names import DEFAULT_STUDY
 
 SECRET_BYTE_COUNT = 32
@@ -27,8 +27,8 @@ class SiteKeys:
         # that the coordinator cannot pass off one study's approval as another's.
         purpose = "history" if study_name == DEFAULT_STUDY else f"history of {study_name}"
         self.history_key = self._derive_key(purpose) + self._derive_key(purpose, 1)
-        # Equal exactly for those secrets and releases that give a cohort the same id and the same answers.
-        self.answer_scope = self._derive_key("scope", ANSWER_CODE_VERSION)[:8].hex()
+        # Equal exactly for those secrets and releases that give a cohort the same id.
+        self.answer_scope = self._derive_key("scope", MIN_ANSWER_CODE_VERSION)[:8].hex()
 
     def describe_cohort(
         self,
@@ -38,9 +38,18 @@ class SiteKeys:
         noise_plan: NoisePlan,
         extraction: Extraction | UnsetType = UNSET,
     ) -> Cohort:
-        """The id covers every input of an answer but the query, so an id and a query name one answer."""
+        """The id covers every input of an answer but the query, so an id and a query name one answer.
+
+        If two answer versions compute it differently, the ledger's commitment admits only the first.
+        """
         definitions = dictionary.select_definitions(variable_names)
-        context = (content_digest, definitions, noise_plan, ANSWER_CODE_VERSION, *filter(None, [extraction]))
+        context = (
+            content_digest,
+            definitions,
+            noise_plan,
+            MIN_ANSWER_CODE_VERSION,
+            *filter(None, [extraction]),
+        )
         key = self._derive_key("cohort", *context)
         return Cohort(key[:16].hex(), definitions.names, noise_plan, extraction=extraction)
 

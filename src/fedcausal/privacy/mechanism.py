@@ -13,7 +13,7 @@ from fedcausal.privacy.discrete_gaussian import sample_discrete_gaussian
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.epochs import Price
 
-# Part of every noise key. Increment it, and ANSWER_CODE_VERSION, when the noise for a key changes.
+# Part of every noise key. Increment it, and both answer versions, when the noise for a key changes.
 MECHANISM_VERSION = 1
 
 # Between 1 and ROUNDING_FACTOR, with room for rounding on both sides.

@@ -14,9 +14,12 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import EPOCH_EXPORT_FLOOR_SHARE, Price
 from fedcausal.protocol.extraction import Extraction
 
-# Increment when an answer's bytes can change for the same data. It is part of every cohort id, so the
-# next search is charged like a refresh. Increment TEST_CODE_VERSION with it, which retires stored rosters.
-ANSWER_CODE_VERSION = 4
+# Increment when an answer's bytes can change for the same data. Searches then exclude the sites that are not
+# upgraded. Increment TEST_CODE_VERSION with it, which retires stored rosters.
+ANSWER_CODE_VERSION = 5
+# Paid answers of this version or a later one stay in use, so all code must read them as their release did.
+# It is part of every cohort id, so raising it makes each site pay again. See journal/answer-versions.md.
+MIN_ANSWER_CODE_VERSION = 4
 # Increment when a test's record, or the graph, can change for the same answers. That costs no budget.
 TEST_CODE_VERSION = 12
 

@@ -69,7 +69,7 @@ def apply_declarations(
     if definitions.follow_ups:
         table = TruncatedTable(table, definitions.follow_ups)
     if definitions.subgroups:
-        table = SubgroupTable(table, find_selectors(definitions, variable_names))
+        table = SubgroupTable(table, find_selectors(definitions, variable_names), definitions.follow_ups)
     return PopulationTable(table, definitions) if definitions.population else table
 
 

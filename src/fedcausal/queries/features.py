@@ -53,6 +53,8 @@ _MAX_SQUARED_WEIGHT = 16.0
 _JUMP_NOISE_RATIO, _MIN_JUMP_NORM = 1.2, 8.7
 # Without ties, neighbouring quantiles from 0.05 to 0.95 are about 60 or more of the 1,024 cells apart.
 _MAX_TIE_CELL_COUNT = 16
+# In those cells: the width of a cell of the marginals' coarsest histogram.
+_COARSE_CELL_WIDTH = 64
 _INNER_QUANTILES = slice(2, -2)
 
 # Whether a variable has an extra feature, and whether that is 1 on observed or on missing values.
@@ -164,17 +166,18 @@ def _estimate_squared_norm(marginals: Sequence[Marginal]) -> float:
 
 
 def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: float) -> FeatureMap:
-    """If the released quantiles show a tied value, scale the features to a jump of at most `max_jump`.
+    """If the marginal shows a tied value, scale the features to a jump of at most `max_jump`.
 
     Such a variable has cells like a discrete one, and a jump leads from one value to the next. The values are
     unknown, but two neighbours lie within two intervals between quantiles, also if noise puts one between
-    them.
+    them. The coarse quantiles of `has_few_values` need three intervals, and a margin for their resolution.
     """
     if (grid := feature_map.grid) is None:
         return feature_map
     cells = np.sort(replace(grid, separates_zero=False).encode_values(marginal.quantiles))
     if not (
         marginal.zero_count
+        or marginal.has_few_values
         or np.diff(cells[_INNER_QUANTILES]).min() <= _MAX_TIE_CELL_COUNT
         or has_tied_median(marginal.quantiles)
     ):
@@ -188,9 +191,10 @@ def _limit_tied_features(feature_map: FeatureMap, marginal: Marginal, max_jump: 
         # The grid's scale is then arbitrarily small, so the tied value can be in any cell.
         cells = cells[:3]
     cells[[0, -1]] = 0, grid.cell_count - 1
+    step, margin = (min(3, len(cells) - 1), _COARSE_CELL_WIDTH) if marginal.has_few_values else (2, 1)
     ranges = [
-        np.arange(max(low - 1, 0), min(high + 2, grid.cell_count))
-        for low, high in zip(cells, cells[2:], strict=False)
+        np.arange(max(low - margin, 0), min(high + margin + 1, grid.cell_count))
+        for low, high in zip(cells, cells[step:], strict=False)
     ]
     if marginal.zero_count:
         [zero_cell] = replace(grid, separates_zero=False).encode_values(np.zeros(1))

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from fedcausal.ingest.packed import PackedBlock, read_transformed_block
 from fedcausal.ingest.table import MISSING_CODE, CohortTable, Column
 from fedcausal.numerics.compilation import compile_short_kernel
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.dictionary import Dictionary, FollowUp
 
 # By variable: its selector, and for each level of the selector whether it is outside the subgroup.
 Selectors = Mapping[str, tuple[str, NDArray[np.bool_]]]
@@ -34,8 +34,16 @@ class SubgroupTable:
     keeps its values. Each output record depends on one input record, so no sensitivity changes.
     """
 
-    def __init__(self, source: CohortTable, selectors: Selectors) -> None:
+    def __init__(
+        self, source: CohortTable, selectors: Selectors, follow_ups: Sequence[FollowUp] = ()
+    ) -> None:
         self.source, self.selectors = source, selectors
+        # By column of time: its outcomes, if each has a subgroup. The time exists wherever one of them does.
+        self._outcome_names: dict[str, list[str]] = {}
+        unrestricted_times = {item.time for item in follow_ups if item.name not in selectors}
+        for item in follow_ups:
+            if item.time not in unrestricted_times:
+                self._outcome_names.setdefault(item.time, []).append(item.name)
         self.variable_names = source.variable_names
         self.block_count = source.block_count
 
@@ -45,14 +53,19 @@ class SubgroupTable:
 
     def read_block(self, block_index: int, variable_names: Sequence[str]) -> list[Column]:
         columns = self.source.read_block(block_index, variable_names)
-        states = self.read_states(block_index, variable_names)
+        states = dict(self.read_states(block_index, variable_names))
+        for time_name in self._outcome_names.keys() & variable_names:
+            # `INSIDE` is the least state.
+            outcome_states = self.read_states(block_index, self._outcome_names[time_name])
+            states[time_name] = np.minimum.reduce(list(outcome_states.values()))
         return [
             _remove_values(column, states[name]) if name in states else column
             for name, column in zip(variable_names, columns, strict=True)
         ]
 
     def read_packed_block(self, block_index: int, variable_names: Sequence[str]) -> PackedBlock:
-        return read_transformed_block(self, self.source, self.selectors, block_index, variable_names)
+        names = self.selectors.keys() | self._outcome_names.keys()
+        return read_transformed_block(self, self.source, names, block_index, variable_names)
 
     def read_states(self, block_index: int, names: Sequence[str]) -> Mapping[str, NDArray[np.uint8]]:
         """Return each record's state for those of `names` with a selector, whose own subgroup applies too."""

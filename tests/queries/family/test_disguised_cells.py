@@ -130,9 +130,6 @@ def test_kernel_gets_no_subnormal_coefficient():
     assert [term.coefficient for term in model.terms] == [0.0, 0.0, 0.0, 1e-6]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the floor adds the squares of two changes to the same sum"
-)
 def test_constant_response_and_an_intercept_together_keep_the_floor():
     """Both move the score of `a`: the response as a feature, and the intercept as a fitted value."""
     generator, names = np.random.default_rng(0), [f"z{index:02}" for index in range(24)]
@@ -146,3 +143,20 @@ def test_constant_response_and_an_intercept_together_keep_the_floor():
         ]
     )
     assert measure_floor_ratio(design, {("a",): (0, 1)}, dict.fromkeys(names, 50.0)) <= 1
+
+
+@pytest.mark.parametrize(("prevalence", "intercept"), [(0.03, 0.8), (0.2, 1.5)])
+def test_intercept_that_raises_the_variance_function_keeps_the_floor(prevalence, intercept):
+    """The mean variance and its excess both move the information entry of `a` and `b`."""
+    flags = np.random.default_rng(0).random((2 + len(RESPONSES), ROW_COUNT)) < prevalence
+    columns = dict(zip(["a", "b", *RESPONSES], flags, strict=True))
+    site = Site(columns, build_dictionary(Variable(name, "binary", ("0", "1")) for name in columns), 1)
+    terms, coefficients = ((Levels("a"),), (Levels("b"),)), (intercept, 0.0, 0.0)
+    design = site.build_design(
+        [
+            Family(Levels(name), terms, "logit", coefficients, term_weights=(100.0, 100.0))
+            for name in RESPONSES
+        ]
+    )
+    contrast = {("a",): (0, 1), ("b",): (0, 1)}
+    assert 0 < measure_floor_ratio(design, contrast, dict.fromkeys(RESPONSES, 0)) <= 1

@@ -75,4 +75,5 @@ def _build_answer(query: Query) -> Arrays:
         "gated_pairs": np.zeros(count * (count + 1) // 2, np.uint8),
         "copy_pairs": encode_copies(np.zeros((count, count), np.bool_)),
         "feature_scales": np.ones(count),
+        "mask_noise_ratios": np.ones(count),
     }

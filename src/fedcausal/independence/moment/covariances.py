@@ -11,6 +11,7 @@ from fedcausal.numerics.compilation import borrow_arrays, compile_subroutine
 from fedcausal.numerics.kernels import compile_cached
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import MISSING_MASK, NO_MASK
+from fedcausal.queries.moment.mask_floor import get_mask_noise_ratios
 
 Floats = NDArray[np.float64]
 Indices = NDArray[np.int64]
@@ -35,6 +36,8 @@ class Covariances(NamedTuple):
     record_count: float
     # Of the noise on a sum of products of two released features.
     noise_deviation: float
+    # For each variable: the factor on that noise in a product with its mask.
+    mask_noise_ratios: Floats
 
     @property
     def owners(self) -> Indices:
@@ -89,7 +92,10 @@ def convert_gram(answer: Arrays, is_categorical: NDArray[np.bool_], min_record_c
     pair_counts = np.tril(offsets[:, None] * own_counts + signs[:, None] * sum_observed(mask_columns), -1)
     pair_counts[np.tril_indices(len(sizes))] *= answer["gated_pairs"] == 0
     pair_counts += pair_counts.T + np.diag(own_counts)
-    is_usable = pair_counts >= max(min_record_count, CREDIBLE_Z * deviation)
+    ratios = get_mask_noise_ratios(answer)
+    count_deviations = deviation * np.outer(ratios, ratios)
+    np.fill_diagonal(count_deviations, deviation * ratios)
+    is_usable = pair_counts >= np.maximum(min_record_count, CREDIBLE_Z * count_deviations)
     pair_counts *= is_usable & is_usable.diagonal() & is_usable.diagonal()[:, None]
 
     sums, features = sum_observed(columns), np.arange(len(owners))
@@ -110,6 +116,7 @@ def convert_gram(answer: Arrays, is_categorical: NDArray[np.bool_], min_record_c
         mean_shifts=_transform_rows(transform, kept, starts[owners], np.ascontiguousarray(shifts)).T,
         record_count=float(gram[0]),
         noise_deviation=deviation,
+        mask_noise_ratios=ratios,
     )
 
 

@@ -169,7 +169,8 @@ def _compute_pair_noises(covariances: Covariances, noises: Floats, mask_kinds: N
     """Add the noise on a pair's record count, which scales its covariances, to `noises`.
 
     A correlation c is a sum, divided by n_ab and multiplied by sqrt(n_aa n_bb). Each of the three counts has
-    its own noise if a mask gives it. They add c^2, c^2 / 4 and c^2 / 4 times the variance of an unscaled sum.
+    its own noise if a mask gives it. They add c^2, c^2 / 4 and c^2 / 4 times the variance of an unscaled sum,
+    and that times the squared noise ratio of each mask in the count.
     """
     features = np.flatnonzero(np.diff(covariances.owners, prepend=-1))
     owners, squares = covariances.owners[features], np.zeros_like(noises)
@@ -178,8 +179,8 @@ def _compute_pair_noises(covariances: Covariances, noises: Floats, mask_kinds: N
         covariances.matrix[np.ix_(features, features)] ** 2, 1
     ) / np.outer(gains, gains)
     np.fill_diagonal(squares, 0)
-    has_mask = (mask_kinds != NO_MASK) * 1.0
-    factors = np.add.outer(has_mask, has_mask) / 4 + np.outer(has_mask, has_mask)
+    mask_gains = (mask_kinds != NO_MASK) * covariances.mask_noise_ratios**2
+    factors = np.add.outer(mask_gains, mask_gains) / 4 + np.outer(mask_gains, mask_gains)
     return noises * np.sqrt(1 + factors * squares)
 
 

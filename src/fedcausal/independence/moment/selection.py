@@ -94,7 +94,8 @@ def measure_shifts(covariances: Covariances) -> Floats:
     rows, owners = np.flatnonzero(covariances.mean_shifts.any(axis=1)), covariances.owners
     counts = np.maximum(covariances.pair_counts[np.ix_(rows, owners)], 1)
     sampling = np.maximum(1 / counts - 1 / covariances.pair_counts.diagonal()[owners], 0)
-    variances = sampling + 2 * covariances.noise_gains * (covariances.noise_deviation / counts) ** 2
+    noise_gains = (1 + covariances.mask_noise_ratios[rows, None] ** 2) * covariances.noise_gains
+    variances = sampling + noise_gains * (covariances.noise_deviation / counts) ** 2
     squares = covariances.mean_shifts[rows] ** 2
     is_credible = _compute_norms(covariances, np.float64(1) * (squares > CREDIBLE_Z**2 * variances)) > 0
     shifts[rows] = _compute_norms(covariances, squares) * is_credible

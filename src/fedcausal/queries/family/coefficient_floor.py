@@ -203,12 +203,18 @@ def _measure_sets(
     score_classes = np.where(means > 0, _UNCENTERED_SCORES, _SCORES)
     information = sum_by_mask(own.information, np.maximum(deviations, offsets))
     loads = np.zeros((len(_PRIORITIES), *information.shape))
+    squared_fits, squared_contrasts = np.square(fitted_contrasts), np.square(variance_contrasts)
+    if outcome is None:
+        # If the terms have every member, `noise_floor.py` counts a change u of the same sum, and this module
+        # a change v. Together they have the square u**2 + v**2 + 2 u v.
+        squared_fits[0] += 2 * model.response.max_mean * fitted_contrasts[0]
+        squared_contrasts[0] += 2 * model.mean_variance * variance_contrasts[0]
     for score_class in (_SCORES, _UNCENTERED_SCORES):
         # Reversing the masks complements them: the fitted value supplies the members that the terms lack.
-        loads[score_class] = sum_by_mask(
-            own.scores * (score_classes == score_class), free_values
-        ) * np.square(fitted_contrasts[::-1])
-    squared_contrasts, all_masks = np.square(variance_contrasts[::-1]) / 2, np.arange(_FULL_MASK + 1)
+        loads[score_class] = (
+            sum_by_mask(own.scores * (score_classes == score_class), free_values) * squared_fits[::-1]
+        )
+    squared_contrasts, all_masks = squared_contrasts[::-1] / 2, np.arange(_FULL_MASK + 1)
     for mask in all_masks:
         loads[_INFORMATION] += information * information[mask] * squared_contrasts[all_masks | mask]
     # The product rule gives the contrast of the squared residual, whose level includes the response's jump.
@@ -257,7 +263,10 @@ def _bound_derivatives(
         return np.where(is_triple, largest[:, None], np.minimum(largest[:, None], typical))
 
     if link == "logit":
-        values = limit_derivatives(_LOGISTIC_DERIVATIVES, _exponentiate(total_step + spread - abs(intercept)))
+        # The first derivative bounds the others. It is concave in the odds of the rarer outcome up to 1, so
+        # its value at their mean bounds its mean.
+        rare_odds = np.minimum(_exponentiate(total_step + spread - abs(intercept)), 1.0)
+        values = limit_derivatives(_LOGISTIC_DERIVATIVES, rare_odds / ((1 + rare_odds) * (1 + rare_odds)))
         derivatives[:] = values[:-1], values[1:]
         # The mean fitted value lies between these two.
         odds = _exponentiate(intercept / np.sqrt([1.0, 1 + math.pi / 4 * spread]))

@@ -310,7 +310,9 @@ def _build_basis(marginal: Marginal, count_noise: float) -> _ContinuousBasis:
     quantile_codes = np.sort(np.searchsorted(values, marginal.quantiles).clip(0, CELL_COUNT - 1))
     intervals = [np.arange(max(low - 1, 0), high + 1) for low, high in pairwise(quantile_codes)]
     widths = np.diff(np.sort(quantile_scores))
-    has_ties = bool(widths[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT].min() < _MAX_TIED_WIDTH)
+    has_ties = marginal.has_few_values or bool(
+        widths[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT].min() < _MAX_TIED_WIDTH
+    )
     is_kept = widths > _MAX_SMOOTH_TAIL_WIDTH
     is_kept[_TAIL_INTERVAL_COUNT:-_TAIL_INTERVAL_COUNT] = True
     central_intervals = list(compress(intervals, is_kept))

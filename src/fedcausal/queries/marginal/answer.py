@@ -41,6 +41,8 @@ class Marginal:
     # For an event or a count with a follow-up, and otherwise 0: the means of the records that have it.
     outcome_mean: float = 0.0
     time_mean: float = 0.0
+    # Continuous variables: whether a few values may hold most records, although `quantiles` show no tie.
+    has_few_values: bool = False
 
     def get_quantiles(self, probabilities: NDArray[np.float64]) -> NDArray[np.float64]:
         """Return quantiles of all observed values of a continuous variable, zeros included."""
@@ -91,6 +93,7 @@ def _encode_variables(marginals: Sequence[Marginal]) -> Arrays:
         "observed_counts": np.array([marginal.observed_count for marginal in marginals], np.int64),
         "missing_counts": np.array([marginal.missing_count for marginal in marginals], np.int64),
         "needs_masks": np.array([marginal.needs_mask for marginal in marginals], np.uint8),
+        "has_few_values": np.array([marginal.has_few_values for marginal in marginals], np.uint8),
         "level_counts": np.concatenate([np.empty(0, np.int64), *(item.level_counts for item in marginals)]),
         "zero_counts": np.array([marginal.zero_count for marginal in continuous], np.int64),
         "quantiles": np.array([item.quantiles for item in continuous]).reshape(
@@ -104,6 +107,8 @@ def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marg
     level_counts, quantiles = np.array(arrays["level_counts"]), np.array(arrays["quantiles"])
     # The answers of versions 1 to 3 have no follow-up.
     means = arrays.get("follow_up_means", np.zeros((len(variables), 2))).tolist()
+    # Those of versions 1 to 4 show ties only by their quantiles.
+    has_few_values = arrays.get("has_few_values", np.zeros(len(variables)))
     marginals = []
     level_start = continuous_index = 0
     for index, variable in enumerate(variables):
@@ -119,6 +124,7 @@ def decode_marginals(variables: Sequence[Variable], arrays: Arrays) -> list[Marg
                 needs_mask=bool(arrays["needs_masks"][index]),
                 outcome_mean=means[index][0],
                 time_mean=means[index][1],
+                has_few_values=bool(has_few_values[index]),
             )
         )
         level_start = level_stop

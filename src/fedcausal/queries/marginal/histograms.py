@@ -34,7 +34,9 @@ from fedcausal.queries.marginal.answer import (
     Grid,
     Marginal,
     fit_grid,
+    has_tied_median,
 )
+from fedcausal.queries.marginal.ties import count_tied_records
 from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
@@ -43,6 +45,15 @@ _LOGARITHMIC_SHARE = 0.3
 # The mechanism needs a positive share also for a stage without sensitivity.
 _FLOOR_RHO_SHARE = 1e-6
 _REFINEMENT_SHARES = (0.2, 0.15, 0.1, 0.1, 0.15)
+# A variable with more records gets more cells. With the most, its quantiles show a tie. With fewer, the peaks
+# of its histogram do. With the fewest, only the tied count does, whose share is taken from the refinements.
+_MIN_CELL_COUNT, _MAX_CELL_COUNT, _TIE_SHARE = 16, 128, 0.1
+# Of the records: the cap of the tied count, and the least of that count or of the peaks for few values.
+_TIE_CAP_SHARE, _MIN_TIED_SHARE = 1 / 16, 0.3
+# In deviations of a cell's noise. With fewer records, the noise of the empty cells decides the quantiles.
+_MIN_DENSE_COUNT = 40
+# What one more cell must take off the squared error, in variances of the noise.
+_CELL_PENALTY = 1.0
 _BIN_COUNT = LOGARITHMIC_BIN_COUNT + 2
 _FLAG_CODES = (0, 1, MISSING_CODE)
 # Several counters for each item let consecutive increments of one item overlap.
@@ -73,6 +84,7 @@ class _Estimator:
         self._count_unit = 1 / math.sqrt(floor_share)
         self._stage = 0
         self._is_converged = False
+        self._refinement_factor, self._may_be_tied = 1.0, True
 
     def add_levels(self, counts: NDArray[np.int64]) -> None:
         exact = np.append(counts[: len(self.variable.levels)], counts[MISSING_CODE])
@@ -94,6 +106,8 @@ class _Estimator:
         )
         missing_count, zero_count = _denoise_count(noisy[-2], deviation), _denoise_count(noisy[-1], deviation)
         counts = np.where(noisy[:-2] > 4 * bin_deviation, noisy[:-2], 0)
+        if counts.sum() < _MIN_DENSE_COUNT * bin_deviation:
+            counts = _drop_isolated_bins(counts, bin_deviation)
         observed_count = max(record_count - missing_count, int(counts.sum()) + zero_count)
         if 2 * zero_count <= observed_count:
             counts[LOGARITHMIC_BIN_COUNT // 2] += zero_count
@@ -111,7 +125,8 @@ class _Estimator:
             bins = np.minimum(positions.astype(np.int64), LOGARITHMIC_BIN_COUNT - 1)
             quantiles = LOGARITHMIC_EDGES[bins] + (positions - bins) * np.diff(LOGARITHMIC_EDGES)[bins]
             count = observed_count - zero_count
-            cell_count = 16 if count < 150 * bin_deviation else 32 if count < 1000 * bin_deviation else 128
+            cell_count = _MIN_CELL_COUNT if count < 150 * bin_deviation else 32
+            cell_count = cell_count if count < 1000 * bin_deviation else _MAX_CELL_COUNT
             self.grid = fit_grid(quantiles, cell_count, zero_count > 0)
         else:
             observed_count = 0
@@ -119,26 +134,47 @@ class _Estimator:
             self.variable, observed_count, missing_count, np.empty(0, np.int64), zero_count, quantiles
         )
 
+    def get_tie_cap(self) -> int:
+        """Return the cap of the tied count, or 0 if the variable needs no such count."""
+        if not self.grid or self.grid.cell_count > _MIN_CELL_COUNT or self.marginal.zero_count:
+            return 0
+        return math.ceil(_TIE_CAP_SHARE * self.marginal.observed_count)
+
+    def add_tied_count(self, exact: int) -> None:
+        """Noise can widen a grid until one cell holds all records, so a tied median needs a clear count."""
+        [noisy], deviation = self._add_noise("ties", np.array([exact], np.int64), _TIE_SHARE, 0.0)
+        self._refinement_factor = 1 - _TIE_SHARE / math.fsum(_REFINEMENT_SHARES)
+        self._may_be_tied = noisy > 3 * deviation
+        self._record_tied_count(int(noisy), deviation)
+
     def add_cells(self, exact: NDArray[np.int64], grid: Grid) -> None:
         """Fit the next grid to this histogram. Once its scale has settled, the next one spends the rest."""
         is_last = self._is_converged or self._stage + 1 == len(_REFINEMENT_SHARES)
         share = math.fsum(_REFINEMENT_SHARES[self._stage :]) if is_last else _REFINEMENT_SHARES[self._stage]
+        share *= self._refinement_factor
         noisy, deviation = self._add_noise(f"cells {self._stage}", exact[: grid.cell_count], share, 0.0)
         count = self.marginal.observed_count - self.marginal.zero_count
-        positions = _locate_quantiles(noisy, count, deviation)
+        positions = _locate_quantiles(noisy, count, deviation, self._is_converged)
         quantiles = grid.decode_positions(positions)
         fitted = fit_grid(quantiles, grid.cell_count, grid.separates_zero)
         self._is_converged = 5 * grid.scale / grid.cell_count < fitted.scale < 4 * grid.scale
         # The grids narrow towards a tied value, and their outermost cells then locate no quantile.
         earlier = self.marginal.quantiles
         is_below, is_above = positions < 1, positions > grid.cell_count - 1
-        if self._stage and (not self._is_converged or _is_narrowest(grid) or _is_narrowest(fitted)):
+        is_narrowing = not self._is_converged or _is_narrowest(grid) or _is_narrowest(fitted)
+        if self._stage and self._may_be_tied and is_narrowing:
             quantiles = np.where(is_below, np.minimum(earlier, quantiles), quantiles)
             quantiles = np.where(is_above, np.maximum(earlier, quantiles), quantiles)
             if is_last:
                 is_tied = np.abs(positions - positions[MEDIAN_INDEX]) < 1
                 quantiles[is_tied] = quantiles[MEDIAN_INDEX]
         self.marginal = replace(self.marginal, quantiles=quantiles)
+        if is_last and _MIN_CELL_COUNT < grid.cell_count < _MAX_CELL_COUNT and not grid.separates_zero:
+            self._record_tied_count(_sum_peaks(noisy), deviation)
+        is_skewed_by_noise = count < _MIN_DENSE_COUNT * deviation and has_tied_median(quantiles)
+        if is_last and not self._may_be_tied and (is_skewed_by_noise or not self._is_converged):
+            # No grid has resolved the values, so their features would be constant or wrong.
+            self.marginal = replace(self.marginal, observed_count=0)
         self._stage += 1
         self.grid = None if is_last else fitted
 
@@ -157,6 +193,11 @@ class _Estimator:
         return Marginal(
             self.variable, 0, 0, np.zeros_like(marginal.level_counts), 0, np.zeros_like(marginal.quantiles)
         )
+
+    def _record_tied_count(self, noisy_count: int, deviation: float) -> None:
+        """The floor assumes few values until `noisy_count` excludes them."""
+        has_few_values = noisy_count + 2 * deviation > _MIN_TIED_SHARE * self.marginal.observed_count
+        self.marginal = replace(self.marginal, has_few_values=has_few_values)
 
     def _raise_to_floor(
         self, noisy_counts: NDArray[np.int64], deviation: float
@@ -206,6 +247,10 @@ def estimate_marginals(
                 estimator.add_levels(counts)
             else:
                 estimator.add_magnitudes(counts, count_answer)
+    coarse = [estimator for estimator in estimators if estimator.get_tie_cap()]
+    caps = {estimator.variable.name: estimator.get_tie_cap() for estimator in coarse}
+    for estimator, tied_count in zip(coarse, count_tied_records(table, caps, thread_count), strict=True):
+        estimator.add_tied_count(tied_count)
     while pending := [estimator for estimator in estimators if estimator.grid]:
         histograms = _count_values(table, pending, thread_count)
         with SHORT_CALL_LOCK:
@@ -256,8 +301,13 @@ def _denoise_count(noisy_count: np.int64, deviation: float) -> int:
     return int(noisy_count) if noisy_count > 3 * deviation else 0
 
 
-def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -> NDArray[np.float64]:
-    """Return the position of each quantile in a noisy histogram, where bin i spans i to i + 1."""
+def _locate_quantiles(
+    counts: NDArray[np.int64], total: int, deviation: float, is_fitted: bool = False
+) -> NDArray[np.float64]:
+    """Return the position of each quantile in a noisy histogram, where bin i spans i to i + 1.
+
+    `is_fitted` says that the central half of the bins spans about two standard deviations on each side.
+    """
     significant = np.where(counts > 3.5 * deviation, counts, 0)
     if significant.sum() >= 0.85 * total:
         # A tail that tapers off goes on below the noise. Dropping it would pull every outer quantile inward.
@@ -269,13 +319,42 @@ def _locate_quantiles(counts: NDArray[np.int64], total: int, deviation: float) -
         cumulative = np.append(0, np.cumsum(significant)) / significant.sum()
     else:
         # The values are spread over many bins: constrain the sum, then make the cumulative counts monotone.
-        cumulative = np.append(0, np.cumsum(counts)) / total
-        cumulative = (cumulative + (1 - cumulative[-1]) * (np.arange(len(cumulative)) / len(counts))).clip(
-            0, 1
-        )
+        start, stop = 0, len(counts)
+        if total < _MIN_DENSE_COUNT * deviation:
+            start, stop = _select_occupied_bins(counts, total, deviation)
+            if is_fitted:
+                start, stop = min(start, len(counts) // 4), max(stop, 3 * len(counts) // 4)
+        edges = np.arange(len(counts) + 1).clip(start, stop) - start
+        cumulative = np.append(0, np.cumsum(counts[start:stop]))[edges] / total
+        cumulative = (cumulative + (1 - cumulative[-1]) * (edges / (stop - start))).clip(0, 1)
         cumulative = (np.maximum.accumulate(cumulative) + np.minimum.accumulate(cumulative[::-1])[::-1]) / 2
     upper = np.searchsorted(cumulative, QUANTILE_PROBABILITIES)
     return upper - (cumulative[upper] - QUANTILE_PROBABILITIES) / (cumulative[upper] - cumulative[upper - 1])
+
+
+def _drop_isolated_bins(counts: NDArray[np.int64], deviation: float) -> NDArray[np.int64]:
+    """One of the empty logarithmic bins passes 4 deviations in 1 of 120 histograms, and hardly ever 5."""
+    padded = np.pad(counts, 1)
+    return counts * ((counts > 5 * deviation) | (counts == counts.max()) | (padded[:-2] + padded[2:] > 0))
+
+
+def _sum_peaks(counts: NDArray[np.int64]) -> int:
+    """Return the records by which cells exceed both neighbours together.
+
+    It is 0 for a smooth density, and all records if an empty cell lies between any two values.
+    """
+    padded = np.pad(counts.clip(0), 1)
+    return int((padded[1:-1] - padded[:-2] - padded[2:]).clip(0).sum())
+
+
+def _select_occupied_bins(counts: NDArray[np.int64], total: int, deviation: float) -> tuple[int, int]:
+    """Return the range of bins that best explains `counts` if it holds all `total` records."""
+    starts, stops = np.triu_indices(len(counts) + 1, 1)
+    sums, squares = np.append(0, np.cumsum(counts)), np.append(0, np.cumsum(np.square(counts * 1.0)))
+    widths, shortfalls = stops - starts, total - 1.0 * (sums[stops] - sums[starts])
+    errors = shortfalls * shortfalls / widths - (squares[stops] - squares[starts])
+    best = int((errors + _CELL_PENALTY * deviation * deviation * widths).argmin())
+    return int(starts[best]), int(stops[best])
 
 
 @compile_cached()

@@ -95,6 +95,11 @@ class MarginalKind(SummaryKind[MarginalQuery]):
             for prefix, variables in groups.items()
             for name, entry in _describe_layout(variables).items()
         }
+        # A stored answer of version 4 lacks these arrays.
+        arrays = {
+            **{f"{prefix}has_few_values": np.zeros(len(items), np.uint8) for prefix, items in groups.items()},
+            **arrays,
+        }
         check_layout(arrays, layout)
         for name in layout:
             if name.endswith(("quantiles", "follow_up_means")):
@@ -114,6 +119,7 @@ def _describe_layout(variables: Sequence[Variable]) -> dict[str, Any]:
         "observed_counts": (np.int64, (len(variables),)),
         "missing_counts": (np.int64, (len(variables),)),
         "needs_masks": (np.uint8, (len(variables),)),
+        "has_few_values": (np.uint8, (len(variables),)),
         "follow_up_means": (np.float64, (len(variables), 2)),
         "level_counts": (np.int64, (sum(len(variable.levels) for variable in variables),)),
         "zero_counts": (np.int64, (continuous_count,)),

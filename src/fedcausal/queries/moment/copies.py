@@ -1,10 +1,10 @@
 """Keeps the noise floor for variables that are copies of each other, such as two codes for one diagnosis.
 
 The floor takes different pairs of variables as different cells. To someone who knows that k variables are
-copies, their sums are k draws of the noise on the same cell. So are the masks of variables that are missing
-together, or that exist only at one level of a selector. The marginals cannot show that, but the noisy Gram
-matrix does. So the site finds the copies in it, scales their rows down, and adds fresh noise. That reads no
-record, so it costs no rho. The later rounds read the pairs of variables from the moment answer.
+copies, their sums are k draws of the noise on the same cell. The marginals cannot show that, but the noisy
+Gram matrix does. So the site finds the copies in it, scales their rows down, and adds fresh noise. The same
+step gives the masks the noise of `mask_floor.py`. It reads no record, so it costs no rho. The later rounds
+read the pairs of variables from the moment answer.
 
 A *unit* is the features of one of n variables, with the variable's index, or its mask, with n added.
 """
@@ -19,6 +19,13 @@ from numpy.typing import NDArray
 from fedcausal.privacy.interface import Mechanism
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.queries.features import FEATURE_UNIT, NO_MASK, FeatureMap
+from fedcausal.queries.moment.mask_floor import (
+    MaskGroups,
+    bound_missing_count_load,
+    choose_mask_weights,
+    exclude_selectors,
+    sum_rows,
+)
 
 Floats = NDArray[np.float64]
 Flags = NDArray[np.bool_]
@@ -36,38 +43,47 @@ _NOISE_UNIT = 1 << 12
 class Copies(NamedTuple):
     # Symmetric, over the variables.
     is_copy: Flags
-    # The factor on each variable's features, and that on the noise of every entry.
+    # By variable: the factor on its features, and that on the noise of its mask's products.
     scales: Floats
+    mask_noise_ratios: Floats
+    # The factor on the noise of every entry.
     noise_ratio: float = 1.0
 
 
 def protect_copies(
-    gram: Floats, deviations: Floats, feature_maps: Sequence[FeatureMap], mechanism: Mechanism
+    gram: Floats,
+    deviations: Floats,
+    feature_maps: Sequence[FeatureMap],
+    groups: MaskGroups,
+    mechanism: Mechanism,
 ) -> Copies:
     """Change the packed `gram`, whose entries have the noise `deviations`, so that it keeps the floor."""
     count, deviation = len(feature_maps), float(deviations.min())
-    squared_jumps = np.array(
-        [item.count_unit / FEATURE_UNIT**2 for item in feature_maps]
-        + [float(item.mask_kind != NO_MASK) for item in feature_maps]
-    )
+    squared_jumps = np.array([item.count_unit / FEATURE_UNIT**2 for item in feature_maps])
     units = _list_units(feature_maps)
-    is_copy = _find_copies(gram, deviation, units, squared_jumps > 0)
-    # The squared jump that the noise hides, and that of each unit together with its copies.
+    has_cells = np.append(squared_jumps > 0, np.zeros(count, np.bool_))
+    is_copy = _find_copies(gram, deviation, units, has_cells)[:count, :count]
+    # The squared jump that the noise hides, and that of each variable together with its copies.
     limit = deviation * math.sqrt(mechanism.floor_share) / mechanism.min_record_count
-    loads = squared_jumps + np.cumsum(is_copy * squared_jumps, axis=1)[:, -1]
-    # A mask must stay 0 or 1, so the noise rises instead, for the cell of the two heaviest or of one alone.
-    heaviest = count + int(loads[count:].argmax())
-    is_other = ~is_copy[heaviest] & (np.arange(2 * count) != heaviest)
-    load, other_load = loads[heaviest], loads[count:][is_other[count:]].max(initial=limit)
-    noise_ratio = max(1.0, math.sqrt(load * max(other_load, 1 + load / 2)) / limit) if load > limit else 1.0
-    variable_loads = (
-        squared_jumps[:count] + np.cumsum((is_copy * squared_jumps)[:count, :count], axis=1)[:, -1]
-    )
-    is_variable_copy = is_copy[:count, :count]
-    scales = np.sqrt(limit / np.maximum(variable_loads * is_variable_copy.any(axis=1), limit))
-    if noise_ratio > 1 or scales.min() < 1:
-        _scale_entries(gram, deviations, np.append(scales, np.ones(count + 1))[units], noise_ratio, mechanism)
-    return Copies(is_variable_copy, scales, noise_ratio)
+    loads = squared_jumps + sum_rows(is_copy * squared_jumps)
+    # The index of each variable's first feature and of its mask. It is the intercept's if there is none.
+    starts = (units == np.arange(2 * count)[:, None]).argmax(axis=1)
+    mask_products = gram[_locate_entries(starts[:count, None], starts[count:])]
+    groups = exclude_selectors(groups, feature_maps, mask_products, deviation)
+    # A selector shares the limit with the masks that repeat it.
+    weights, selected_loads = choose_mask_weights(groups, loads, limit)
+    is_shared = is_copy.any(axis=1) | (selected_loads > 0)
+    max_loads = np.where(loads > 0, limit - selected_loads, limit)
+    scales = np.sqrt(max_loads / np.maximum(loads * is_shared, max_loads))
+    selector_load = float((scales * scales * loads + selected_loads)[selected_loads > 0].max(initial=0.0))
+    missing_load = bound_missing_count_load(feature_maps, scales, groups, weights, selector_load)
+    noise_ratio = max(1.0, math.sqrt(missing_load) / limit)
+    mask_noise_ratios = 1 / np.sqrt(np.where(weights > 0, weights, 1.0))
+    if noise_ratio > 1 or scales.min() < 1 or mask_noise_ratios.max() > 1:
+        factors = _multiply_pairs(np.append(scales, np.ones(count + 1))[units])
+        ratios = _multiply_pairs(np.concatenate([np.ones(count), mask_noise_ratios, [1.0]])[units])
+        _scale_entries(gram, deviations, factors, noise_ratio * ratios, mechanism)
+    return Copies(is_copy, scales, mask_noise_ratios, noise_ratio)
 
 
 def encode_copies(is_copy: Flags) -> NDArray[np.uint8]:
@@ -93,6 +109,19 @@ def list_copy_pairs(
     return first[is_pair], second[is_pair]
 
 
+def bound_copy_count(moment_answer: Arrays, indices: Sequence[int], observed_counts: Sequence[int]) -> int:
+    """Return the largest number of the continuous variables at `indices` that may be copies of each other.
+
+    Only a product of first features that is clearly under the smaller of `observed_counts` excludes a pair.
+    """
+    sizes = moment_answer["feature_counts"].astype(np.intp) + (moment_answer["mask_kinds"] != NO_MASK)
+    starts = (1 + np.cumsum(sizes) - sizes)[list(indices)]
+    products = np.abs(moment_answer["gram"][_locate_entries(starts[:, None], starts)])
+    max_products = products + _MIN_PRODUCT_Z * moment_answer["noise_deviation"][0]
+    is_copy = max_products >= _MIN_EXPLAINED_SHARE * np.minimum.outer(observed_counts, observed_counts)
+    return int((is_copy | np.eye(len(starts), dtype=np.bool_)).sum(axis=1).max())
+
+
 def _list_units(feature_maps: Sequence[FeatureMap]) -> NDArray[np.intp]:
     """Return each feature's unit, and -1 for the intercept."""
     units = [-1]
@@ -102,7 +131,7 @@ def _list_units(feature_maps: Sequence[FeatureMap]) -> NDArray[np.intp]:
 
 
 def _find_copies(gram: Floats, deviation: float, units: NDArray[np.intp], has_cells: Flags) -> Flags:
-    """Return a symmetric matrix over the units. Only masks and variables with levels or ties have cells."""
+    """Return a symmetric matrix over the units. Only variables with levels or ties have cells."""
     is_copy = np.zeros((len(has_cells), len(has_cells)), np.bool_)
     features = np.flatnonzero(np.append(has_cells, False)[units])
     sums, min_product = gram[_locate_entries(features, 0)], _MIN_PRODUCT_Z * deviation
@@ -116,12 +145,16 @@ def _find_copies(gram: Floats, deviation: float, units: NDArray[np.intp], has_ce
     return (is_copy | is_copy.T) & ~np.eye(len(is_copy), dtype=np.bool_)
 
 
+def _multiply_pairs(values: Floats) -> Floats:
+    """Return the packed lower triangle of the outer product."""
+    return np.concatenate([value * values[: row + 1] for row, value in enumerate(values)])
+
+
 def _scale_entries(
-    gram: Floats, deviations: Floats, feature_scales: Floats, noise_ratio: float, mechanism: Mechanism
+    gram: Floats, deviations: Floats, factors: Floats, noise_ratios: Floats, mechanism: Mechanism
 ) -> None:
-    """Scale the features in place, and add the noise that gives each entry `noise_ratio` times its own."""
-    factors = np.concatenate([scale * feature_scales[: row + 1] for row, scale in enumerate(feature_scales)])
-    entries = np.flatnonzero(factors < noise_ratio)
+    """Multiply by `factors` in place, and add noise until each entry has `noise_ratios` times its own."""
+    entries = np.flatnonzero(factors < noise_ratios)
     noise, unit = mechanism.add_noise(
         "copies",
         np.zeros(len(entries), np.int64),
@@ -129,8 +162,8 @@ def _scale_entries(
         rho_share=COPY_RHO_SHARE,
         count_unit=_NOISE_UNIT,
     )
-    factors = factors[entries]
-    added_deviations = np.sqrt(noise_ratio * noise_ratio - factors * factors) * deviations[entries]
+    factors, noise_ratios = factors[entries], noise_ratios[entries]
+    added_deviations = np.sqrt(noise_ratios * noise_ratios - factors * factors) * deviations[entries]
     gram[entries] = factors * gram[entries] + added_deviations * (noise / unit)
 
 

@@ -13,8 +13,11 @@ from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
 from fedcausal.queries.features import MAX_BASIS_SIZE, NO_MASK, OBSERVED_MASK
 from fedcausal.queries.kind import Computation, SummaryKind, list_variables
+from fedcausal.queries.marginal.answer import get_noise_scales
+from fedcausal.queries.moment.mask_floor import list_mask_groups
 from fedcausal.queries.moment.noisy_gram import compute_moment_answer
 from fedcausal.queries.sparse_codes import UNUSUAL_RECORD_DURATION
+from fedcausal.queries.subgroups import find_selectors
 
 
 class MomentKind(SummaryKind[MomentQuery]):
@@ -35,16 +38,22 @@ class MomentKind(SummaryKind[MomentQuery]):
     ) -> list[Arrays]:
         [query] = queries
         count_answer, mechanism = computation.get_answer(CountQuery()), computation.get_mechanism(query)
+        features, names = computation.build_features(), computation.cohort.variable_names
+        mask_groups = list_mask_groups(
+            features.marginals,
+            find_selectors(computation.dictionary, names),
+            get_noise_scales(computation.get_answer(MarginalQuery())).noise_factor * math.sqrt(len(names)),
+        )
         return [
-            compute_moment_answer(
-                computation.build_features(), count_answer, mechanism, computation.thread_count
-            )
+            compute_moment_answer(features, mask_groups, count_answer, mechanism, computation.thread_count)
         ]
 
     def check_answer(
         self, cohort: Cohort, dictionary: Dictionary, query: MomentQuery, arrays: Arrays
     ) -> None:
         variables = list_variables(cohort, dictionary)
+        # A stored answer of version 4 lacks this array.
+        arrays = {"mask_noise_ratios": np.ones(len(variables)), **arrays}
         check_layout(
             arrays,
             {
@@ -56,6 +65,7 @@ class MomentKind(SummaryKind[MomentQuery]):
                 "gated_pairs": (np.uint8, (len(variables) * (len(variables) + 1) // 2,)),
                 "copy_pairs": (np.uint8, ((math.comb(len(variables), 2) + 7) // 8,)),
                 "feature_scales": (np.float64, (len(variables),)),
+                "mask_noise_ratios": (np.float64, (len(variables),)),
             },
         )
         check_range(arrays, "gram", -MAX_MAGNITUDE, MAX_MAGNITUDE)
@@ -63,6 +73,7 @@ class MomentKind(SummaryKind[MomentQuery]):
         check_range(arrays, "mask_kinds", NO_MASK, OBSERVED_MASK)
         check_range(arrays, "gated_pairs", 0, 1)
         check_range(arrays, "feature_scales", 1e-6, 1)
+        check_range(arrays, "mask_noise_ratios", 1, 1e9)
         counts, slots, has_mask = (
             arrays["feature_counts"].tolist(),
             arrays["slots"].tolist(),

@@ -24,8 +24,9 @@ from fedcausal.queries.features import (
 from fedcausal.queries.marginal.answer import Marginal
 from fedcausal.queries.moment.copies import COPY_RHO_SHARE, Copies, encode_copies, protect_copies
 from fedcausal.queries.moment.gram import FeatureReader
+from fedcausal.queries.moment.mask_floor import MaskGroups
 from fedcausal.queries.moment.norm_bound import NormBound, choose_norm_bound
-from fedcausal.queries.moment.pair_gate import PAIR_GATE_RHO_SHARE, apply_pair_gate
+from fedcausal.queries.moment.pair_gate import PAIR_GATE_RHO_SHARE, apply_pair_gate, erase_gated_pairs
 from fedcausal.queries.summed_features import SummedFeatures
 from fedcausal.runtime.cores import SHORT_CALL_LOCK
 
@@ -39,7 +40,11 @@ _SUM_UNIT = _OFF_DIAGONAL_WEIGHT * FEATURE_UNIT**2
 
 
 def compute_moment_answer(
-    features: SummedFeatures, count_answer: Arrays, mechanism: Mechanism, thread_count: int
+    features: SummedFeatures,
+    mask_groups: MaskGroups,
+    count_answer: Arrays,
+    mechanism: Mechanism,
+    thread_count: int,
 ) -> Arrays:
     variables, feature_maps = features.variables, features.maps
     with SHORT_CALL_LOCK:
@@ -49,7 +54,7 @@ def compute_moment_answer(
     first, second = np.tril_indices(len(variables))
     is_gated = ~(has_features[first] & has_features[second])
     gram, deviation = np.zeros(1), 0.0
-    copies = Copies(np.zeros((len(variables), len(variables)), np.bool_), np.ones(len(variables)))
+    copies = Copies(np.zeros((len(variables), len(variables)), np.bool_), *np.ones((2, len(variables))))
     if used_maps := [feature_map for feature_map in summed_maps if len(feature_map.slots)]:
         bound = NormBound(reader.max_squared_norm, reader.max_squared_norm)
         # A lower bound only reduces noise, and the reference's mechanism adds none.
@@ -57,11 +62,14 @@ def compute_moment_answer(
             bound = _release_norm_bound(reader, used_maps, mechanism, thread_count)
         exact_gram, pair_counts = reader.compute_sums(bound, thread_count)
         gram, deviation = _release_gram(exact_gram, reader.feature_count, bound, used_maps, mechanism)
+        # The gate releases no sum, so it reads the matrix before the floor adds noise to it.
+        is_pair_gated = apply_pair_gate(gram, deviation, pair_counts, used_maps, mechanism)
         if deviation:
             deviations = deviation * _OFF_DIAGONAL_WEIGHT / _list_weights(reader.feature_count)
-            copies = protect_copies(gram, deviations, summed_maps, mechanism)
+            copies = protect_copies(gram, deviations, summed_maps, mask_groups, mechanism)
             deviation *= copies.noise_ratio
-        is_gated[~is_gated] = apply_pair_gate(gram, deviation, pair_counts, used_maps, mechanism)
+        erase_gated_pairs(gram, is_pair_gated, used_maps)
+        is_gated[~is_gated] = is_pair_gated
     stops = 1 + np.cumsum([len(feature_map.table) for feature_map in feature_maps])
     for stop, feature_map, summed_map in zip(stops.tolist(), feature_maps, summed_maps, strict=True):
         if feature_map.mask_kind != summed_map.mask_kind:
@@ -78,6 +86,8 @@ def compute_moment_answer(
         "copy_pairs": encode_copies(copies.is_copy),
         # The matrix has each variable's features, but not its mask, times this. It is 1 without copies.
         "feature_scales": copies.scales,
+        # The noise on an entry is `noise_deviation` times this for each variable whose mask is a factor.
+        "mask_noise_ratios": copies.mask_noise_ratios,
     }
 
 

@@ -21,7 +21,7 @@ def apply_pair_gate(
     feature_maps: Sequence[FeatureMap],
     mechanism: Mechanism,
 ) -> NDArray[np.bool_]:
-    """Return which pairs fail the gate, and replace their sums in `gram` by those of no common record.
+    """Return which pairs fail the gate. `erase_gated_pairs` must then remove their sums.
 
     `gram` is the packed noisy matrix and `deviation` its noise. `pair_counts` and the result are packed
     lower triangles over `feature_maps`, each of which has features.
@@ -40,8 +40,17 @@ def apply_pair_gate(
     )
     is_gated = np.zeros(len(first), np.bool_)
     is_gated[is_pair] = ~is_released
-    _erase_pairs(gram, np.append(1, stops), mask_kinds == MISSING_MASK, first[is_gated], second[is_gated])
     return is_gated
+
+
+def erase_gated_pairs(
+    gram: NDArray[np.float64], is_gated: NDArray[np.bool_], feature_maps: Sequence[FeatureMap]
+) -> None:
+    """Replace the sums of the pairs that `apply_pair_gate` returned by those of no common record."""
+    first, second = np.tril_indices(len(feature_maps))
+    starts = np.cumsum([1, *(len(feature_map.table) for feature_map in feature_maps)])
+    has_missing_mask = np.array([item.mask_kind == MISSING_MASK for item in feature_maps], np.bool_)
+    _erase_pairs(gram, starts, has_missing_mask, first[is_gated], second[is_gated])
 
 
 def _estimate_pair_counts(

@@ -11,7 +11,6 @@ from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, P
 from fedcausal.protocol.roster import Cohort
 from fedcausal.queries.answer_checks import MAX_MAGNITUDE, check_layout, check_range
 from fedcausal.queries.kind import Computation, SummaryKind
-from fedcausal.queries.moment.copies import count_copies
 from fedcausal.queries.profile.answer import FREQUENCY_COUNTS, MAX_OWNER_COUNT
 from fedcausal.queries.profile.release import compute_profile_answer
 from fedcausal.queries.sparse_codes import UNUSUAL_RECORD_DURATION
@@ -37,12 +36,11 @@ class ProfileKind(SummaryKind[ProfileQuery]):
         self, computation: Computation[ProfileQuery], queries: Sequence[ProfileQuery]
     ) -> list[Arrays]:
         [query] = queries
-        names = computation.cohort.variable_names
-        copy_counts = count_copies(names, computation.get_answer(MomentQuery()), set(names))
+        moment_answer = computation.get_answer(MomentQuery())
         features, mechanism = computation.build_features(), computation.get_mechanism(query)
         return [
             compute_profile_answer(
-                features, computation.dictionary.dates, copy_counts, mechanism, computation.thread_count
+                features, computation.dictionary.dates, moment_answer, mechanism, computation.thread_count
             )
         ]
 

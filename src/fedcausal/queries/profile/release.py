@@ -8,18 +8,18 @@ the features and the bound are functions of the released marginals. The cosine c
 the noisy sums.
 
 Floor. Let J be the largest jump of a feature between levels, together with its copies, and at least the
-count's 1. Owners have no tied value, so the contrast for a bin and a level moves a record across the edge of
-a bin. That changes two adjacent sums by J with opposite signs, and the count unit is the largest norm of the
-released frequencies of such a vector, which is 1.06 J or more. The contrast for a level alone spreads J over
-each owner's bins, which has a norm under J unless a bin has over 1 / MAX_OWNER_COUNT of the records.
-Owners that equal each other, or whose values are more than a bin apart, are outside this bound.
+count's 1. The contrast for an owner's value and a level moves a record to another value, which may be in any
+bin. That changes two sums by J with opposite signs. Owners that are copies, as an age and a date of birth
+are, repeat that change. The count unit is the largest norm of the released frequencies of all those changes.
+The contrast for a level alone spreads J over each owner's bins, which has a norm under J unless a bin has
+over 1 / MAX_OWNER_COUNT of the records.
 
 Gate. A coefficient covers the records that have the owner and the variable, and `apply_group_gate` tests
 them.
 """
 
 import math
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +32,7 @@ from fedcausal.queries.encoder import BlockEncoder
 from fedcausal.queries.features import FEATURE_UNIT, FeatureMap
 from fedcausal.queries.group_gate import apply_group_gate
 from fedcausal.queries.marginal.answer import LOWER_INDEX, UPPER_INDEX, Marginal
+from fedcausal.queries.moment.copies import bound_copy_count, count_copies
 from fedcausal.queries.moment.pair_counts import count_pairs
 from fedcausal.queries.passes import sum_over_blocks
 from fedcausal.queries.profile.answer import (
@@ -62,7 +63,7 @@ _TILE_ROW_COUNT = 128
 def compute_profile_answer(
     features: SummedFeatures,
     date_names: Collection[str],
-    copy_counts: Mapping[str, int],
+    moment_answer: Arrays,
     mechanism: Mechanism,
     thread_count: int,
 ) -> Arrays:
@@ -82,8 +83,12 @@ def compute_profile_answer(
         used = [index for index, item in enumerate(features.maps) if len(item.slots) and not item.slots[0]]
         maps, own_columns = [features.maps[index] for index in used], np.searchsorted(used, owners)
         shares = np.array([_get_observed_share(marginals[index]) for index in used])
+        names = [item.name for item in features.variables]
+        copy_counts = count_copies(names, moment_answer, set(names))
         counts = np.array([copy_counts.get(features.variables[index].name, 1) for index in used])
-        scales, jump, squared_bound = _choose_scales(maps, shares, counts, len(owners), mechanism)
+        observed_counts = [marginals[owner].observed_count for owner in owners]
+        bin_change = _bound_bin_change(basis, bound_copy_count(moment_answer, owners, observed_counts))
+        scales, jump, squared_bound = _choose_scales(maps, shares, counts, len(owners), bin_change, mechanism)
         exact_sums, pair_counts = _sum_bins(
             features, used, scales, own_columns, ranges, squared_bound, thread_count
         )
@@ -92,7 +97,7 @@ def compute_profile_answer(
             exact_sums,
             l2_sensitivity=math.sqrt(len(owners) * squared_bound) * (1 + 1e-9),
             rho_share=_SUM_RHO_SHARE,
-            count_unit=jump * math.sqrt(np.square(np.diff(basis)).sum(axis=0).max()) / COSINE_UNIT,
+            count_unit=jump * bin_change,
         )
         is_released = apply_group_gate("pair", pair_counts.ravel(), mechanism, _GATE_RHO_SHARE)
         is_released = is_released.reshape(pair_counts.shape)
@@ -137,8 +142,20 @@ def _get_observed_share(marginal: Marginal) -> float:
     return marginal.observed_count / (marginal.observed_count + marginal.missing_count)
 
 
+def _bound_bin_change(basis: Integers, owner_count: int) -> float:
+    """Return the most that the coefficients change if `owner_count` owners move 1 between any two bins."""
+    products = basis.T @ basis
+    squared_distances = products.diagonal()[:, None] + products.diagonal() - 2 * products
+    return math.sqrt(owner_count * int(squared_distances.max())) / COSINE_UNIT
+
+
 def _choose_scales(
-    maps: Sequence[FeatureMap], shares: Floats, copy_counts: Integers, owner_count: int, mechanism: Mechanism
+    maps: Sequence[FeatureMap],
+    shares: Floats,
+    copy_counts: Integers,
+    owner_count: int,
+    bin_change: float,
+    mechanism: Mechanism,
 ) -> tuple[Floats, float, int]:
     """Return the factor on each feature, the largest jump, and the bound on a record's squared norm.
 
@@ -153,7 +170,9 @@ def _choose_scales(
         return math.ceil(FEATURE_UNIT**2 * (_NORM_FACTOR * mean + _NORM_OFFSET))
 
     noise = math.sqrt(owner_count * compute_bound(np.ones(len(maps))) / (2 * _SUM_RHO_SHARE * mechanism.rho))
-    max_jump = max(noise * math.sqrt(mechanism.floor_share) / mechanism.min_record_count, FEATURE_UNIT)
+    max_jump = max(
+        noise * math.sqrt(mechanism.floor_share) / mechanism.min_record_count / bin_change, FEATURE_UNIT
+    )
     scales = max_jump / np.maximum(jumps, max_jump)
     # Rounding the scaled features adds at most 1 to the jump of each copy.
     return (

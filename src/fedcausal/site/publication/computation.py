@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from fedcausal.ingest.frozen.cohort import FrozenTable
 from fedcausal.numerics.kernel_list import compile_listed_kernel, read_kernel_list
@@ -82,7 +82,7 @@ class AnswerComputer:
         for cohort in authority.exports[0].list_valid_cohorts() if authority.exports else ():
             cohort_id = cohort.cohort_id
             if cohort_id in self._sampled_ids or not (
-                body := self._store.get_bodies(cohort_id, [COUNT_QUERY_ID]).get(COUNT_QUERY_ID)
+                body := self._get_stored_bodies(cohort_id, [COUNT_QUERY_ID]).get(COUNT_QUERY_ID)
             ):
                 continue
             self._sampled_ids.add(cohort_id)
@@ -101,7 +101,7 @@ class AnswerComputer:
     ) -> dict[Query, bytes]:
         """Return the body of each query, or only GATED_BODY. `query_ids` includes the prerequisites."""
         self._prune_store(authority)
-        stored = self._store.get_bodies(cohort_id, query_ids.values())
+        stored = self._get_stored_bodies(cohort_id, query_ids.values())
         bodies = {query: stored[query_id] for query, query_id in query_ids.items() if query_id in stored}
         if len(bodies) < len(query_ids):
             try:
@@ -116,6 +116,10 @@ class AnswerComputer:
 
     def discard_bodies(self, authority: Authority, cohort_id: str) -> None:
         self._store.retain_cohorts(authority.list_cohort_ids() - {cohort_id})
+
+    def _get_stored_bodies(self, cohort_id: str, query_ids: Collection[str]) -> dict[str, bytes]:
+        paid_ids = {item for item in query_ids if self._chain.get_commitment(cohort_id, item)}
+        return self._store.get_bodies(cohort_id, query_ids, paid_ids)
 
     def _create_answerer(self, authority: Authority, cohort_id: str) -> CohortAnswerer:
         export, cohort = authority.get_cohort(cohort_id)

@@ -108,7 +108,11 @@ class Releaser:
         if any(item not in (None, computed.commitments[query_id]) for query_id, item in paid.items()):
             # Answers that were derived from the wrong one must not be charged later either.
             self._computer.discard_bodies(self._get_authority(), cohort_id)
-            raise RefusalError("site_error", "a recomputed answer differs from the answer that was charged")
+            raise RefusalError(
+                "site_error",
+                "a recomputed answer differs from the answer that was charged; if an earlier answer version "
+                "computed that one, the site needs a changed export",
+            )
         return None in paid.values()
 
     def _sign_answer(self, computed: ComputedBatch, query: Query) -> ChargedAnswer:

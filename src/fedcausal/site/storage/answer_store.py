@@ -1,12 +1,13 @@
-"""Computed answers. They can be recomputed, so damage costs a pass over the records and nothing else."""
+"""Computed answers. Damage costs a pass over the records, unless an earlier answer version computed them."""
 
 import hashlib
 import logging
 import sqlite3
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from pathlib import Path
 
 from fedcausal.privacy.database import DATABASE_ERRORS, is_corruption, open_database, set_aside_database
+from fedcausal.protocol.roster import ANSWER_CODE_VERSION, MIN_ANSWER_CODE_VERSION
 
 ANSWER_STORE_FORMAT_VERSION = 1
 # Uncharged answers save a pass after a failover. They cost no budget, so only this bounds their number.
@@ -33,16 +34,21 @@ class AnswerStore:
             self._database.close()
             self._database = None
 
-    def get_bodies(self, cohort_id: str, query_ids: Iterable[str]) -> dict[str, bytes]:
-        """Return the intact answers among `query_ids`."""
+    def get_bodies(
+        self, cohort_id: str, query_ids: Iterable[str], paid_ids: Container[str] = ()
+    ) -> dict[str, bytes]:
+        """Return the intact answers among `query_ids`. One of an earlier version must be in `paid_ids`."""
         statement = "SELECT checksum, CAST(body AS BLOB) FROM answers WHERE cohort_id = ? AND query_id = ?"
         bodies = {}
         try:
             database = self._open_database()
             for query_id in query_ids:
                 row = database.execute(statement, (cohort_id, query_id)).fetchone()
-                if row and row[0] == _compute_checksum(cohort_id, query_id, row[1] or b""):
-                    bodies[query_id] = row[1] or b""
+                checksum, body = (row[0], row[1] or b"") if row else (None, b"")
+                min_version = MIN_ANSWER_CODE_VERSION if query_id in paid_ids else ANSWER_CODE_VERSION
+                versions = range(ANSWER_CODE_VERSION, min_version - 1, -1)
+                if any(checksum == _compute_checksum(cohort_id, query_id, body, item) for item in versions):
+                    bodies[query_id] = body
         except DATABASE_ERRORS as error:
             self._handle_error(error)
         return bodies
@@ -50,7 +56,7 @@ class AnswerStore:
     def put_bodies(self, cohort_id: str, bodies: Mapping[str, bytes]) -> None:
         self._added_count += len(bodies)
         rows = (
-            (cohort_id, query_id, _compute_checksum(cohort_id, query_id, body), body)
+            (cohort_id, query_id, _compute_checksum(cohort_id, query_id, body, ANSWER_CODE_VERSION), body)
             for query_id, body in bodies.items()
         )
         try:
@@ -100,7 +106,9 @@ class AnswerStore:
             set_aside_database(self._path)
 
 
-def _compute_checksum(cohort_id: str, query_id: str, body: bytes) -> bytes:
-    checksum = hashlib.sha256(f"{cohort_id} {query_id} ".encode())
+def _compute_checksum(cohort_id: str, query_id: str, body: bytes, answer_version: int) -> bytes:
+    """The checksums of version 4 do not cover `answer_version`."""
+    prefix = f"{answer_version} " if answer_version > 4 else ""
+    checksum = hashlib.sha256(f"{prefix}{cohort_id} {query_id} ".encode())
     checksum.update(body)
     return checksum.digest()

@@ -1,8 +1,8 @@
-"""Measures what each bound of `noise_floor.patch` costs a search. See journal/mask-floor.md.
+"""Measures what each bound of the floor for masks and profiles costs a search. See journal/mask-floor.md.
 
-python -m experiments.answer_version_5.floor_accuracy registry --seeds 1 2 --variants patched masks_only
+python -m experiments.floor_accuracy registry --seeds 1 2 --variants unchanged masks_only
 
-The variant `unchanged` runs the checkout as it is. The others need the patch.
+The variant `unchanged` runs the checkout as it is. The others are the rejected alternatives.
 """
 
 import argparse
@@ -51,7 +51,6 @@ def protect_with_uniform_noise(gram, deviations, maps, groups, mechanism):
 MASKS_ONLY = {"profile.release._bound_bin_change": bound_adjacent_bins}
 VARIANTS = {
     "unchanged": {},
-    "patched": {},
     "masks_only": MASKS_ONLY,
     "one_group": MASKS_ONLY | {"moment.kind.list_mask_groups": list_one_group},
     "all_owners": {"profile.release.bound_copy_count": lambda answer, owners, counts: len(owners)},
