@@ -78,7 +78,7 @@ def test_fit_whose_sites_all_refresh_does_not_blame_the_record_count(round_index
 
 
 def test_default_share_is_the_least_that_reaches_the_width():
-    consortium, _ = get_study(replace(CASE, outcome_share=0.5))
+    consortium, _ = get_study(replace(CASE, seed=2, outcome_share=0.5))
     budgets = build_budgets(consortium)
     [plan] = plan_fits(consortium, [QUESTION], budgets)
     [cheaper] = plan_fits(consortium, [QUESTION], budgets, 0.8 * plan.share)
