@@ -35,7 +35,9 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
         times = BASELINES[name](rng.exponential(12 / np.exp(0.5 * age + math.log(0.75) * drug)), rng)
         return {"age": age, "drug": drug, "stroke": times < years, "years": np.minimum(times, years)}
 
-    study = create_study(draw_columns, follow_ups=[FollowUp("stroke", "years", 5.0)])
+    # A rising baseline has the fewest events. At 4 sites, `max_error` is only 1.5 deviations of its estimate.
+    site_count = 24 if name == "rising" else 4
+    study = create_study(draw_columns, site_count=site_count, follow_ups=[FollowUp("stroke", "years", 5.0)])
     fit = run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
     check_estimate(fit.result.effects[0], math.log(0.75), max_error=0.05, max_margin=0.15)
     assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
