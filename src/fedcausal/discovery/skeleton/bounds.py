@@ -13,10 +13,6 @@ from fedcausal.independence.moment.covariances import Floats, Indices
 from fedcausal.independence.moment.surrogate import measure_shape_effect
 from fedcausal.protocol.tester import Verdict
 
-# `hidden_effects` covers one wrong member of a set. This factor covers several wrong or absent members.
-# journal/false-separations.md compares it with other margins.
-_WRONG_SET_FACTOR = 1.5
-
 
 def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Floats:
     """Return a bound on the direct effect of each pair at `rows`, whose separating tests are in `table`.
@@ -63,6 +59,6 @@ def compute_bounds(evidence: Evidence, table: TestTable, rows: Indices) -> Float
 
 
 def _widen_bounds(bounds: Floats) -> Floats:
-    """Multiply the slope r / sqrt(1 - r^2) of each bound r by _WRONG_SET_FACTOR. Only 1 or more gives 1."""
-    bounds = bounds.clip(max=1)
-    return np.asarray(_WRONG_SET_FACTOR * bounds / np.sqrt(1 + (_WRONG_SET_FACTOR**2 - 1) * bounds**2))
+    """Multiply the slope r / sqrt(1 - r^2) of each bound r by WRONG_SET_FACTOR. Only 1 or more gives 1."""
+    bounds, factor = bounds.clip(max=1), parameters.WRONG_SET_FACTOR
+    return np.asarray(factor * bounds / np.sqrt(1 + (factor**2 - 1) * bounds**2))
