@@ -10,6 +10,6 @@
 
 **Cost.** None in four clinical studies of 120 variables.
 
-**Still open.** One of 738 `adjacent` edges in those studies is false. Removing the prior odds of a derived rival, and its refutation by the other inputs, left that count unchanged.
+**Fixed later,** by [a wider bound](main-input-takes-derived-edge.md). One of 738 `adjacent` edges in those studies was false. Removing the prior odds of a derived rival, and its refutation by the other inputs, left that count unchanged.
 
-**Test.** `test_score_that_the_order_puts_last_is_not_separated_from_its_effects`. `test_weak_effect_of_a_score_gives_its_main_input_no_edge` is an expected failure.
+**Test.** `test_score_that_the_order_puts_last_is_not_separated_from_its_effects`.

@@ -1,10 +1,17 @@
 """A risk score that causes outcomes, while its main input has many more effects."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from scipy.special import expit
 
+from fedcausal.discovery.skeleton import rivals
+from fedcausal.discovery.skeleton.evidence import Evidence
+from fedcausal.independence.family.verdicts import Test as Record
+from fedcausal.independence.family.verdicts import TestKey as Key
 from fedcausal.protocol.dictionary import Derivation
+from fedcausal.protocol.tester import Verdict
 from testbed.accuracy_harness import Case, find_errors, search_case
 
 OUTCOME_COUNT, AGE_EFFECT_COUNT = 4, 8
@@ -41,9 +48,6 @@ def create_score_case(seed):
     return Case(generate_columns, " ".join(edges), derivations=(Derivation("score", ("age", *flag_names)),))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the score is wrongly refuted as a rival of age"
-)
 def test_weak_effect_of_a_score_gives_its_main_input_no_edge():
     case = create_score_case(111)
 
@@ -57,3 +61,51 @@ def test_score_that_the_order_puts_last_is_not_separated_from_its_effects(model_
     graph = search_case(case, (60_000,) * 3, seed).graph
 
     assert [item.y for item in graph.separated if item.x == "score" and item.y.startswith("y")] == []
+
+
+def create_evidence(main_inputs):
+    """Every sampled graph has the edge from variable 0 to variable 2. Variable 1 is its rival."""
+    summary = SimpleNamespace(
+        inputs={derived: {item} for derived, item in main_inputs.items()},
+        main_inputs=main_inputs,
+        notable_effects=np.full((3, 3), 0.05),
+        is_fixed=lambda *_: False,
+        is_binary=lambda _: False,
+        add_selectors=lambda given: given,
+    )
+    orders = SimpleNamespace(edge_shares=np.ones((3, 3)), child_counts=np.ones(3), consensus=[0, 1, 2])
+    evidence = Evidence(SimpleNamespace(summary=summary, min_effect=0.002), None, orders, {})
+    vars(evidence)["selector_margins"] = {}
+    return evidence
+
+
+@pytest.mark.parametrize(
+    ("main_inputs", "parent_error", "is_refuted"),
+    [
+        ({}, 0.014, True),
+        ({}, 0.1, False),
+        ({1: 0}, 0.014, False),
+        ({0: 1}, 0.014, False),
+        ({1: 0}, 0.005, True),
+    ],
+)
+def test_only_a_precise_test_given_the_parents_refutes_a_rival(
+    monkeypatch, main_inputs, parent_error, is_refuted
+):
+    monkeypatch.setattr(rivals, "measure_correlation_norm", lambda *_: 0.8)
+    evidence, edge = (
+        create_evidence(main_inputs),
+        Record(Key(0, 2, frozenset()), Verdict.DEPENDENT, 0.1, 0.005),
+    )
+    # `tests` has the separation by a smaller set.
+    for name, error in ("parent_tests", parent_error), ("tests", 0.005):
+        vars(evidence)[name] = {(1, 2): Record(Key(1, 2, frozenset({0})), Verdict.INDEPENDENT, 0.0, error)}
+
+    assert evidence._remove_rivals(edge, frozenset({1})) == (set() if is_refuted else {1})
+
+
+@pytest.mark.parametrize(("main_inputs", "expected"), [({}, True), ({1: 0}, False)])
+def test_main_input_needs_four_deviations_given_its_derived_variable(main_inputs, expected):
+    challenge = Record(Key(0, 2, frozenset({1})), Verdict.INDEPENDENT, 0.034, 0.01)
+
+    assert create_evidence(main_inputs)._shows_dependence(challenge) == expected
