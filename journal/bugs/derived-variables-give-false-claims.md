@@ -31,4 +31,4 @@ With the [fix for selectors](selector-margin-omits-challenges.md), a first versi
 In those 78 searches, 11 separated true edges still exceeded their bound, against about 22. The two that were traced in larger studies had a set with two common effects, or without two causes.
 
 **Tests.** `tests/accuracy/test_registry_errors.py`, and the last two of `tests/accuracy/test_low_power.py`.
-`test_effect_of_egfr_and_age_is_not_adjacent_to_creatinine` and `test_bound_covers_an_effect_that_a_wrong_order_cancels` are expected failures.
+`test_effect_of_a_derived_variable_and_another_input_is_not_adjacent_to_the_main_input` and `test_bound_covers_an_effect_that_a_wrong_order_cancels` are expected failures.

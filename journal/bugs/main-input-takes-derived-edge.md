@@ -22,4 +22,4 @@ Another 152 searches with 40 variables had no false edge of this kind before or 
 **Open.** If another input's direct effect cancels its path through the derived variable, the records fit the graph with the main input alone, which has one edge fewer.
 The other six false edges have a common cause or a mediator that is rare, or that the order puts last.
 
-**Tests.** `test_weak_effect_of_a_score_gives_its_main_input_no_edge` and the last two of `tests/accuracy/test_derived_rivals.py`.
+**Tests.** `test_effect_of_egfr_and_age_is_not_adjacent_to_creatinine`, `test_weak_effect_of_a_score_gives_its_main_input_no_edge` and the last two of `tests/accuracy/test_derived_rivals.py`.

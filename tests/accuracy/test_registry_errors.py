@@ -101,9 +101,23 @@ def test_bound_covers_an_effect_that_a_wrong_order_cancels():
     check_promise(min(bounds, default=1) > 0.14, f"the separation has the bound {bounds}")
 
 
-@mark_open_bug(
-    "a direct effect of age cancels its path through egfr, so creatinine alone explains the records"
-)
+@mark_open_bug("a direct effect of height cancels its path through bmi, so weight alone explains the records")
+def test_effect_of_a_derived_variable_and_another_input_is_not_adjacent_to_the_main_input():
+    def generate_columns(rng, row_count, site_index):
+        weight, height = rng.normal(size=(2, row_count))
+        bmi = weight - 0.6 * height
+        return {
+            "weight": weight,
+            "height": height,
+            "bmi": bmi,
+            "y": add_noise(rng, 0.3 * bmi + 0.18 * height),
+        }
+
+    case = Case(generate_columns, "", derivations=(Derivation("bmi", ("height", "weight")),))
+    status = get_status(search_case(case, (100_000,) * 3).graph, "weight", "y")
+    check_promise(status != "adjacent", "weight and y are adjacent")
+
+
 def test_effect_of_egfr_and_age_is_not_adjacent_to_creatinine():
     status = get_status(search_registry(28), "creatinine", "event_004")
-    check_promise(status != "adjacent", "creatinine and event_004 are adjacent")
+    assert status != "adjacent"
