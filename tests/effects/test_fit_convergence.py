@@ -65,3 +65,16 @@ def test_fit_without_complete_cases_is_refused_before_its_charge(names):
         assert "nothing was charged" in str(error)
     else:
         check_promise(False, "the fit is admitted")
+
+
+def test_fit_allows_for_a_threshold_that_no_cubic_term_shows():
+    def draw_columns(rng):
+        z = rng.normal(size=100_000)
+        x = rng.logistic(size=len(z)) < -1.5 + 1.6 * (z < 1)
+        return {"x": x, "y": rng.logistic(size=len(z)) < -2.4 + 1.1 * (z < 1), "z": z}
+
+    effects = [
+        create_study(draw_columns, seed=seed, site_count=6).fit_effects("x", "y", ["z"])[0]
+        for seed in range(10)
+    ]
+    assert sum(effect.combined.lower < 1 for effect in effects) >= 9

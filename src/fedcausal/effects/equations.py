@@ -22,8 +22,9 @@ _MIN_RESIDUAL_DEVIATION = 0.03
 # predictor. This is the share of that mean which the allowance takes for the difference.
 _CURVATURE_SHARE = 0.5
 # A covariate that acts in a step confounds through all polynomials. Those beyond a model's degree add up to
-# at most this multiple of the confounding that the upper half of its own removes.
-_OMITTED_DEGREE_RATIO = 4.0
+# at most this multiple of the confounding that the upper half of its own removes. The first is for the full
+# basis, after its correction. The second is reached where the step gives degree 3 a coefficient of 0.
+_FULL_OMITTED_RATIO, _PARTIAL_OMITTED_RATIO = 3.0, 6.0
 # The prior deviation of what one term adds to the predictor in the last step.
 _TYPICAL_STEP = 0.05
 # A squared step of this many variances is not taken for noise.
@@ -275,12 +276,11 @@ def _extrapolate_polynomials(
         mean_shifts = np.einsum("cki,ci->k", loadings, coefficients[:, upper])
         variances = np.einsum("cki,cij,ckj->k", loadings, steps.covariances[:, upper][:, :, upper], loadings)
         # A smooth confounder can act through low degrees, but not through the upper half of all.
-        corrected_ratio = float(max(own_degrees.values()) == CURVE_BASIS_SIZE)
-        corrections += corrected_ratio * mean_shifts
+        is_full = max(own_degrees.values()) == CURVE_BASIS_SIZE
+        corrections += mean_shifts * is_full
         # The error of the coefficients adds `variances` to the square, and confounds nothing.
-        bounds += (_OMITTED_DEGREE_RATIO - corrected_ratio) * np.sqrt(
-            np.maximum(mean_shifts**2 - variances, 0.0)
-        )
+        ratio = _FULL_OMITTED_RATIO if is_full else _PARTIAL_OMITTED_RATIO
+        bounds += ratio * np.sqrt(np.maximum(mean_shifts**2 - variances, 0.0))
     return corrections, bounds
 
 
