@@ -63,6 +63,32 @@ These are median fixed-effect margins, relative to a constant-hazard fit without
 
 On seeds from 4001, at 40 sites, the median width is 1.47, and 11 of 21 are within 1.5. The default share rose from 30% to 100% in the median, which `--share` can lower. At 10 small sites, 96.7% of 429 intervals cover.
 
+## Tied times
+
+The equations assumed that an event at u(T) stands for a point. With ties it stands for the interval of u that ends there. And u(0) was 0, so an event on day 0 had no exposure.
+A direction is now constant on each tied interval, and least squares gives the polynomial nearest to its mean. The site's terms and its kernel are unchanged. The problem was to find the ties.
+
+| Option | Result |
+|---|---|
+| Read the ties from the released quantiles | Failed. Whole years gave quantiles such as 1.43, 2.20 and 3.33 |
+| A positive exposure at time 0, with the polynomials raising it | Results, but 5 to 7 rounds and margins of 0.16 to infinity. Polynomials spread the excess over the first month |
+| **An indicator of the first time, as a term of the first round** | Its score is the excess, which sets u(0) at once. Three rounds, and a margin of 0.04 |
+| A wave of period 1, summed over the fitted values | It found whole numbers, but censoring at exactly 1 or 3 years would pass for them |
+| **Waves summed over the events, for up to three units** | Chosen. The horizon selects among 1, a week, a month and a year |
+
+Six sites of 50,000 or 200,000 records, an event of about 8%, and shorter follow-up among the treated; 12 studies each on seeds from 7001. Each cell has the results, those that cover Cox's estimate, and the median margin.
+
+| Times | 0.11.0 | Now |
+|---|---|---|
+| Days | 12, 12, 0.061 | 12, 12, 0.059 |
+| 3% have the event on day 0 | 0 | 12, 12, 0.038 |
+| The same on day 1 | 12, 12, 0.085 | 12, 12, 0.036 |
+| 12 whole months | 11, 3, 0.064 | 12, 12, 0.052 |
+| 5 whole years | 3, 0, 0.087 | 12, 12, 0.043 |
+| 5 steps of 0.2 | Not run | 5, 3, 0.145 |
+
+The last row stays open. The first round has no further term, and a wave finds only the period that it has.
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.

@@ -115,6 +115,33 @@ Fixed effects would remove that, and would fail wherever the sites differ, so th
 On seeds 1 to 8, the earlier margin was 1.19 times the new one at equal sites, and only 0.83 times at sites with different effects.
 My first pooled reference gave all sites one coefficient for a confounder that differs by site. Only 2 of 12 intervals covered that biased estimate, and all 12 the truth.
 
+## Sites with other units
+
+I first blamed the weights, as the bug's file did: a site with larger values has a larger variance. Nearly equal weights for sites that clearly differ changed the failing case in no digit. The sentence showed the cause: its values were clipped at a typical site's limits.
+Each cell has the combined intervals that cover the sites' mean, of 48, and the share of the sites' own that cover. One of 8 or 6 of 30 sites have the exposure or the outcome in a unit that differs by 3 or 8.
+
+| Option | Result |
+|---|---|
+| 0.11.0 | 41, 88% |
+| Common limits that include the widest site | 44, 96%. A site with a narrower exposure stays hidden in the noise of that range |
+| The same with nearly equal weights | 44, 96% |
+| **Limits of its own for a cohort whose range is much wider or narrower** | 48, 96% |
+
+On seeds from 7001, 0.11.0 has 40 and 87%, and the chosen design 48 and 97%.
+
+## Nearly separated outcomes
+
+Refusing them from the moments' correlations was rejected: a covariate with a slope of 5 or 10 gives good intervals, and has the same correlation as one of 30.
+Instead the fit reports what its last round shows. Along the coefficients, the score over the intercept's information is about (π²/6)(1 - s²/s'²), for the predictor's deviation s and the solution's s'. That needs no matrix, and its upper confidence bound gives the outer bound.
+Applying it from a deviation of 2.5 left 4 of 24 development fits missing, since noise ends the rounds as early as 2.1. It now applies from 1.5.
+
+On seeds from 7001, 192 fits have a slope of 1.5 to 30 in the exposure or the covariate, at four sites of 50,000 or 300,000 records.
+
+| Release | Charged without a result | Cover | Unbounded | Median margin at a slope of 2 in the exposure, then 3 |
+|---|---|---|---|---|
+| 0.11.0 | 20 | 153 of 172 | 9 | 0.07, 0.16 |
+| Now | 0 | All 192 | 53 | 0.08, 0.21 |
+
 ## Fits while exports wait
 
 In the first 14 days of a quarter, a graph keeps the previous exports of the refreshed sites, whose records are deleted. Over a fifth of such sites refused every fit, and advised a new search, which gave the same graph.

@@ -1,11 +1,14 @@
-# Open: a fit can be charged and give no result
+# A fit could be charged and give no result: partly open
 
 **Found by** a review of the documents and the journal, by a model.
 
-**Symptom.** A nearly separated outcome is accepted and charged for seven rounds, and then refused because it did not converge. The count gate, or a refresh during the fit, has the same effect.
+**Symptom.** A nearly separated outcome was charged for seven rounds, and then refused because it did not converge. So was a hazard ratio with 2% or more events on day 0. Variables that no record has together were charged for one round.
 
-**Cause.** The planning does not predict these outcomes.
+**Cause.** Newton's steps cannot reach a steep solution. An event at time 0 had no exposure, so the likelihood had no maximum. The planning knew only each variable's own count.
 
-**Fix.** None yet.
+**Fix.** A steep fit gets [a bound from its scores](../fitted-effects.md#nearly-separated-outcomes), the baseline has [tied times](tied-times-biased-hazard-ratios.md), and the planning counts the records of each pair in the moments.
 
-**Test.** `test_fit_of_a_nearly_separated_outcome_is_refused_before_its_charge_or_has_a_result` in `tests/effects/test_open_bugs.py` is an expected failure. It covers only the convergence.
+**Still open.** If each pair has records but all variables together have none, the first round is charged, which is 6% of the price. No stored answer counts three variables.
+A refresh of over a fifth of the sites during a fit deletes the records that it needs, and noise can still keep a fit from converging.
+
+**Test.** `test_fit_of_a_nearly_separated_outcome_has_an_interval_that_covers`, and `test_fit_without_complete_cases_is_refused_before_its_charge`, whose case of three variables is an expected failure.

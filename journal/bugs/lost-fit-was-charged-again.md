@@ -1,0 +1,13 @@
+# A fit that a restore lost was charged again
+
+**Found by** a model, while it fixed the account of the allowance.
+
+**Symptom.** One of five sites missed the first round of a fit at 60%. After a restore, the repetition was admitted as paid, and then failed at every site for lack of allowance.
+
+**Cause.** A round's queries depend on which sites counted in the earlier rounds. The site now answered, so all later queries were new.
+
+**Fix.** If the ledgers are ahead of a fit, a round does not ask the sites that have not paid for it. A ledger cannot show a paid answer that came too late, so the round also tries without each of 20 further sites, until its next queries are in the ledgers.
+
+**Cost.** Each round reads the cached ledgers. A round with two late answers is not recovered, nor one whose site is down in the repetition.
+
+**Test.** `test_ledgers_show_the_site_that_a_round_of_a_lost_fit_lacked`, and `restore_loses_fit_with_absent_site.py`.

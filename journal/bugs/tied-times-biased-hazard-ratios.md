@@ -1,0 +1,15 @@
+# Tied follow-up times biased a hazard ratio, or wasted its fit: partly open
+
+**Found by** a model, while it measured the coverage with events on day 0. An independent test, by a model, had listed the failed fits as a lead.
+
+**Symptom.** With 3% of the patients having the event on day 0, all of 12 fits were charged and did not converge. With times in whole years and unequal follow-up, 9 of 12 failed, and the others missed Cox's estimate by 0.17 in the logarithm.
+
+**Cause.** The baseline assumed continuous times.
+
+**Fix.** The first round [probes for ties](../baseline-hazard.md#tied-times), and the baseline's equations then follow Breslow's rule.
+
+**Cost.** The first round has up to four more terms. An excess of events at the start takes one more round.
+
+**Still open.** A few distinct times at a spacing that no probe has, such as visits every 50 days. Five such times gave an error of 0.14, and 7 of 12 fits failed.
+
+**Test.** `test_hazard_ratio_with_tied_times_is_that_of_the_cox_model`, whose last case is an expected failure, and `tied_follow_up_times.py`.
