@@ -50,16 +50,19 @@ def get_fit(share=1.0):
     ],
 )
 def test_interval_covers_the_meta_analysis_of_statsmodels_fits(link, setting):
-    case = replace(CASE, link=link, setting=setting)
-    consortium, totals = generate_study(case)
-    [plan] = plan_fits(consortium, [QUESTION], build_budgets(consortium), 1.0)
-    [effect], expected = (
-        run_fit(plan, consortium.source).result.effects,
-        fit_exact_meta_analysis(case, totals),
-    )
-    _, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
-    assert lower < expected.mean < upper and len(effect.sites) == case.site_count
-    assert (upper - lower) / 2 < 2.5 * expected.margin
+    def measure_width_ratio(seed):
+        case = replace(CASE, link=link, setting=setting, seed=seed)
+        consortium, totals = generate_study(case)
+        [plan] = plan_fits(consortium, [QUESTION], build_budgets(consortium), 1.0)
+        [effect] = run_fit(plan, consortium.source).result.effects
+        expected = fit_exact_meta_analysis(case, totals)
+        _, lower, upper = map(math.log if effect.is_ratio else float, astuple(effect.combined))
+        assert lower < expected.mean < upper and len(effect.sites) == case.site_count
+        return (upper - lower) / 2 / expected.margin
+
+    # A hazard ratio's median is 1.9, and about one draw of the noise in ten exceeds the limit.
+    seeds = range(CASE.seed, CASE.seed + (3 if link == "log" else 1))
+    assert np.median(list(map(measure_width_ratio, seeds))) < 2.5
 
 
 def test_rounds_cost_exactly_the_price_and_repeat_exactly():
