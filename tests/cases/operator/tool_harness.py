@@ -1,30 +1,11 @@
 """Additions to `operator_harness`, which documents the usage."""
 
-import contextlib
-import random
 import shutil
-import socket
 
 import operator_harness
 from operator_harness import OPTIONS, log_event, run_scenario, wait_until
 
 __all__ = ["OPTIONS", "Cluster", "log_event", "run_scenario", "wait_until"]
-
-_allocated_ports = set()
-
-
-def find_free_port():
-    for _ in range(5000):
-        port = random.randrange(28000, 29000)
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            if port not in _allocated_ports:
-                _allocated_ports.add(port)
-                return port
-    raise RuntimeError("no port in 28000..28999 is free")
-
-
-operator_harness.find_free_port = find_free_port
 
 
 class Cluster(operator_harness.Cluster):
