@@ -36,6 +36,16 @@ def compute_input_digest(graph: messages.GraphReference) -> str:
     return compute_digest(msgspec.msgpack.encode((_RELEASE, graph.digest, graph.roster)))
 
 
+async def explain_locally(services: "Services", graph: messages.GraphReference) -> bytes:
+    """Return the result of `ExplainGraph`, but send no answer to a compute machine."""
+    return _encode_parts([await services.run_export_task(messages.ExplainPart(graph, 0, 1))])
+
+
+def _encode_parts(parts: list[bytes]) -> bytes:
+    batches = [msgspec.msgpack.decode(part, type=list[list[PublishedPair]]) for part in parts]
+    return encode_explanations(merge_parts(batches))
+
+
 class ExplanationPeers:
     def __init__(
         self, client: httpx.AsyncClient, proofs: ReplicaProofs, list_urls: Callable[[], Mapping[str, str]]
@@ -68,8 +78,7 @@ class ExplanationPeers:
         finally:
             for request in requests:
                 request.cancel()
-        batches = [msgspec.msgpack.decode(part, type=list[list[PublishedPair]]) for part in parts]
-        return encode_explanations(merge_parts(batches))
+        return _encode_parts(parts)
 
     async def _request_part(self, replica_id: str, url: str, request: ExplanationPartRequest) -> bytes | None:
         try:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 
-from fedcausal.coordinator.duties import DUTY_INTERVAL, repeat_duty
+from fedcausal.coordinator.duties import DUTY_INTERVAL, log_failure, repeat_duty
 from fedcausal.coordinator.explanations import ExplanationWriter
 from fedcausal.coordinator.fits.run import FitSupervisor
 from fedcausal.coordinator.maintenance import Maintenance
@@ -14,6 +14,7 @@ from fedcausal.coordinator.searches.run import SearchRun
 from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.sites.service import SiteService
 from fedcausal.coordinator.sites.storage_quota import StorageQuota
+from fedcausal.coordinator.state.commands.administration import Seal
 from fedcausal.coordinator.state.commands.base import ConflictError
 from fedcausal.coordinator.state.store import Writer
 from fedcausal.coordinator.upgrade import UPGRADE_PENDING, ClusterUpgrade
@@ -47,6 +48,7 @@ class Leader:
             default_leader._compute_slots if default_leader else slots
         )
         self._runs: dict[str, asyncio.Task[None]] = {}
+        self._is_stopping = False
         maintenance = self.maintenance = Maintenance(services, self.writer, self.site_service)
         self.notifier = Notifier(self.writer, cluster_id)
         self.explanation_writer = ExplanationWriter(services, self.writer)
@@ -88,10 +90,30 @@ class Leader:
         for task in (*self._tasks, *self._runs.values()):
             task.cancel()
 
+    async def prepare_stop(self) -> None:
+        """Publish no further graph, and explain the published ones, because the next release cannot.
+
+        Return early if the term ends.
+        """
+        leaders = (self, *self._study_leaders.values())
+        tasks = [asyncio.create_task(leader._explain_last_graphs()) for leader in leaders]
+        self._tasks += tasks
+        await asyncio.wait(tasks)
+
+    async def _explain_last_graphs(self) -> None:
+        self._is_stopping, runs = True, list(self._runs.values())
+        with log_failure("explain_last_graphs"):
+            for run in runs:
+                run.cancel()
+            if runs:
+                # An empty command, which is applied after any publication that a run has proposed.
+                await self.writer.commit(Seal((), ()))
+            await self.explanation_writer.explain_remaining_graphs()
+
     async def _supervise_searches(self) -> None:
         """Keep exactly one run for each unfinished search, and none while a rollback refuses its writes."""
         store = self._services.store
-        while True:
+        while not self._is_stopping:
             searches = () if store.state.log.rollback else store.state.iterate_active_searches()
             active = {search.status.search_id: search.status for search in searches}
             for search_id, run in list(self._runs.items()):

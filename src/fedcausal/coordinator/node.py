@@ -134,6 +134,11 @@ class Node:
         await self.store.log.start()
         shutil.rmtree(self.export_directory, ignore_errors=True)
 
+    async def prepare_stop(self) -> None:
+        """See `Leader.prepare_stop`. The replica keeps serving meanwhile."""
+        if self._leader:
+            await self._leader.prepare_stop()
+
     async def stop(self) -> None:
         self._handle_leadership(Leadership(leader_id=None, term=None))
         for node in (self, *self._study_nodes.values()):

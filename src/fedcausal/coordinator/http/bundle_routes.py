@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from starlette.responses import Response, StreamingResponse
 
 from fedcausal.api import endpoints as api
+from fedcausal.coordinator.explanations import conceals_further_sites
 from fedcausal.coordinator.http.explanation_routes import resolve_explained_graph
 from fedcausal.coordinator.http.graph_routes import build_download_headers, resolve_graph
 from fedcausal.coordinator.http.router import Consistency, Context, Router
@@ -40,6 +41,8 @@ async def get_evidence_bundle(context: Context) -> Response:
     # A partial response states the file's size.
     max_poll_count = math.inf if requested_range else 1
     graph, is_pending = await resolve_explained_graph(context, resolve_graph, max_poll_count)
+    if conceals_further_sites(context.node.store, graph):
+        graph = replace(graph, explanations_digest="")
     await context.node.require_current_bundle_key()
     signing, read_segment = await _build_signing(context, graph), context.node.store.log.read_segment
     file = await _hold_bundle(context, graph, signing, None if is_pending else graph.explanations_digest)

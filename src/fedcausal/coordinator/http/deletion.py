@@ -4,7 +4,7 @@ import msgspec
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.evidence_copy import combine_evidence_digests, list_exclusive_rosters
-from fedcausal.coordinator.explanations import find_explanations_digest
+from fedcausal.coordinator.explanations import conceals_further_sites, find_explanations_digest
 from fedcausal.coordinator.http.bundle_routes import compute_member_digests
 from fedcausal.coordinator.http.router import Context
 from fedcausal.coordinator.state.commands.searches import DeleteSearch, check_deletable
@@ -48,7 +48,8 @@ async def _check_copy(context: Context, request: api.DeletionRequest, evidence: 
             "complete bundle; use `fedcausal cluster archive` of the cluster's release"
         )
     digests = await compute_member_digests(context, graph)
-    if explanations_digest := find_explanations_digest(context.node.store, graph):
+    explanations_digest = find_explanations_digest(context.node.store, graph)
+    if explanations_digest and not conceals_further_sites(context.node.store, graph):
         digests[EXPLANATIONS_NAME] = explanations_digest
     if combine_evidence_digests(digests) != request.evidence_digest:
         raise InputError(

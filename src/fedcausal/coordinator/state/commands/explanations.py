@@ -23,4 +23,8 @@ class RecordExplanations(Command, frozen=True):
             raise ConflictError(f"search {self.search_id!r} has not published graph {self.graph_digest}")
         withheld_sites = set(self.entry.withheld_sites)
         kept = [i for i in search.publication.explanations[:1] if not withheld_sites <= set(i.withheld_sites)]
-        search.publication = replace(search.publication, explanations=(*kept, self.entry))
+        entries = (*kept, self.entry)
+        if state.format_version >= 12 and not withheld_sites:
+            # The complete explanations are stored while a site still withholds its evidence.
+            entries += tuple(item for item in search.publication.explanations[-1:] if item.withheld_sites)
+        search.publication = replace(search.publication, explanations=entries)
