@@ -95,6 +95,29 @@ def test_backup_has_every_block_or_fails(cluster, tmp_path, monkeypatch):
             damage_block(backup, digest)
 
 
+def test_backup_has_the_blocks_that_only_another_replica_has(cluster, tmp_path, monkeypatch):
+    async def ignore_page(trail, replica_id, page):
+        pass
+
+    monkeypatch.setattr(AuditTrail, "add_page", ignore_page)
+    for replica_id, node in cluster.nodes.items():
+        api.LIST_SITES.call(cluster.connect_to(replica_id))
+        cluster.run_coroutine(node.audit_trail.flush_entries())
+    expected = set().union(*map(list_intact_digests, cluster.layout.replica_directories.values()))
+    write_backup(cluster.admin, tmp_path / "backup")
+    assert expected <= list_intact_digests(tmp_path / "backup")
+
+
+def test_first_backup_that_fails_before_its_trail_has_no_manifest(cluster, tmp_path, monkeypatch):
+    async def refuse_read(trail, request):
+        raise UnavailableError("the disk fails")
+
+    monkeypatch.setattr(AuditTrail, "read_page", refuse_read)
+    with pytest.raises(UnavailableError, match="the disk fails"):
+        write_backup(cluster.connect(cluster.admin.credential, retry_timeout=2), tmp_path / "backup")
+    assert not (tmp_path / "backup/backup.msgpack").exists()
+
+
 @pytest.mark.parametrize("character", [b"z", b"\xe1"])
 def test_row_with_a_damaged_digest_is_replaced(cluster, tmp_path, character):
     digest, backup = wait_for_shared_block(cluster), tmp_path / "backup"

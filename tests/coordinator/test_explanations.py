@@ -13,6 +13,7 @@ from fedcausal.api import endpoints as api
 from fedcausal.api.explanations import EXPLAIN_PART
 from fedcausal.client import Client
 from fedcausal.coordinator import consent, explanation_parts, explanations
+from fedcausal.coordinator.evidence_copy import compute_evidence_digest
 from fedcausal.coordinator.http import explanation_routes
 from fedcausal.coordinator.node import Node
 from fedcausal.coordinator.services import Services
@@ -21,6 +22,7 @@ from fedcausal.coordinator.workers import messages
 from fedcausal.coordinator.workers.pool import WorkerPool
 from fedcausal.evidence.bundle.archive import EXPLANATIONS_NAME
 from fedcausal.evidence.explanation.published import decode_explanations
+from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.errors import UnavailableError
 from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.replication.replica import Replica
@@ -170,6 +172,22 @@ def test_earlier_releases_explanations_are_concealed_when_a_steward_withholds(
     assert cluster.run_coroutine(consent.conceal_graph(node.store, graph)).explanations_digest
     site.send_offer(allows_evidence_bundles=False)
     assert not cluster.run_coroutine(consent.conceal_graph(node.store, graph)).explanations_digest
+
+
+def test_bundle_omits_an_earlier_releases_explanations_that_conceal_further_sites(
+    cluster, site, search_id, monkeypatch, tmp_path
+):
+    site.send_offer(allows_evidence_bundles=False)
+    concealed = download_bundle(cluster.analyst, search_id)
+    cluster.wait_for_state(cluster.submit_search(max_depth=0), "published")
+    for module in (records, consent):
+        monkeypatch.setattr(module, "TEST_CODE_VERSION", records.TEST_CODE_VERSION + 1)
+    assert download_bundle(cluster.analyst, search_id) == concealed
+    site.send_offer()
+    (path := tmp_path / "evidence.zip").write_bytes(download_bundle(cluster.analyst, search_id))
+    assert verify_bundle(path).outcome == "consistent"
+    request = api.DeletionRequest(compute_evidence_digest(path), {})
+    api.DELETE_SEARCH.call(cluster.admin, request, TIMEOUT, search_id=search_id)
 
 
 def test_graph_that_nobody_downloads_is_explained_and_a_lost_copy_again(

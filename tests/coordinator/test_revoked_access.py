@@ -106,7 +106,27 @@ def test_restore_is_refused_while_a_replica_runs(cluster, tmp_path):
     assert not (tmp_path / "new").exists()
 
 
-@pytest.mark.parametrize("address_source", ["replicas/replica-4/replica.json", "credentials/admin.json"])
+def test_restore_is_refused_while_the_replica_of_an_earlier_restore_runs(cluster, tmp_path):
+    def restore_backup(directory, output_name):
+        option = f"--replica={format_address(cluster.reserve_address())}"
+        run_command(cluster, "restore", tmp_path / "backup", directory, "-o", tmp_path / output_name, option)
+
+    run_command(cluster, "backup", tmp_path / "backup")
+    for replica_id in list(cluster.nodes):
+        cluster.stop_replica(replica_id)
+    original = cluster.directory
+    restore_backup(original, "first")
+    restore_backup(original, "second")
+    cluster.directory = tmp_path / "first"
+    cluster.start_replica("replica-1")
+    for directory in (original, tmp_path / "second"):
+        with pytest.raises(InputError, match="are running at"):
+            restore_backup(directory, "third")
+
+
+@pytest.mark.parametrize(
+    "address_source", ["replicas/replica-4/replica.json", "credentials/admin.json", "replica-urls.txt"]
+)
 def test_restore_is_refused_while_a_replica_from_after_the_backup_runs(cluster, tmp_path, address_source):
     run_command(cluster, "backup", tmp_path / "backup")
     address = format_address(cluster.reserve_address())

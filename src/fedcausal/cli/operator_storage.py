@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from fedcausal.cli.analyst_output import print_line, print_table
+from fedcausal.cli.analyst_output import print_line, print_table, print_warning
 from fedcausal.cli.operator_options import (
     AdminCredential,
     AuthorityDirectory,
@@ -47,6 +47,7 @@ def restore_command(
         get_credential_path,
         list_recorded_urls,
         read_authority,
+        record_replica_urls,
     )
     from fedcausal.coordinator.storage.backup import RESTORE_ADMIN_NAME, restore_backup
     from fedcausal.transport.witness import open_witness
@@ -54,6 +55,10 @@ def restore_command(
     addresses = [parse_replica_address(text) for text in replicas]
     authority = read_authority(directory)
     layout = restore_backup(backup_directory, authority, addresses, output, list_recorded_urls(directory))
+    try:
+        record_replica_urls(directory, layout.replica_urls.values())
+    except OSError as error:
+        print_warning(f"use {output} for any later restore, since {directory} lacks the new URLs: {error}")
     # The new admin then reports the ids of the searches that the operator has seen since the backup.
     open_witness(get_credential_path(directory, ADMIN_NAME), authority.cluster_id).copy_to(
         open_witness(layout.get_credential_path(RESTORE_ADMIN_NAME), authority.cluster_id)

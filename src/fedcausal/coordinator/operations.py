@@ -130,5 +130,6 @@ def create_joining_replica(
         raise InputError(f"replica id {replica_id!r} has been used; choose a new one")
     peer_addresses[replica_id] = address.peer_address
     authority = replace(authority, generation=status.generation)
+    setup.record_replica_urls(cluster_directory, [address.url])
     setup.write_replica_directory(cluster_directory, authority, replica_id, address, peer_addresses)
     return directory

@@ -30,6 +30,7 @@ CONFIGURATION_FORMAT_VERSION = 1
 ADMIN_NAME = "admin"
 AUTHORITY_FILE_NAME = "authority.json"
 SETTINGS_FILE_NAME = "replica.json"
+_URLS_FILE_NAME = "replica-urls.txt"
 _REPLICA_COUNTS = (1, 3, 5)
 # The limit of a certificate's common name.
 _MAX_REPLICA_ID_BYTES = 64
@@ -128,9 +129,20 @@ def set_default_site_timeout(layout: ClusterLayout, site_timeout: float) -> None
         write_atomically(directory / SETTINGS_FILE_NAME, msgspec.json.format(msgspec.json.encode(settings)))
 
 
+def record_replica_urls(cluster_directory: Path, urls: Iterable[str]) -> None:
+    """Make every later restore from `cluster_directory` check that no replica runs at `urls`."""
+    lines = sorted(_read_urls_file(cluster_directory).union(urls))
+    write_atomically(cluster_directory / _URLS_FILE_NAME, "".join(f"{url}\n" for url in lines).encode())
+
+
+def _read_urls_file(cluster_directory: Path) -> set[str]:
+    path = cluster_directory / _URLS_FILE_NAME
+    return set(read_input(path).decode(errors="replace").split()) if path.exists() else set()
+
+
 def list_recorded_urls(cluster_directory: Path) -> set[str]:
-    """Return the replica URLs in the directory's readable replica settings and credentials."""
-    urls = set()
+    """Add the URLs in readable replica settings and credentials to those of `record_replica_urls`."""
+    urls = _read_urls_file(cluster_directory)
     for path in cluster_directory.glob("replicas/*"):
         with suppress(InputError):
             urls.add(read_replica_settings(path).address.url)

@@ -2,14 +2,14 @@
 
 import sqlite3
 from collections.abc import Callable, Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.audit import LIST_AUDIT_BLOCKS, BlockPage, BlockRequest, StoredBlock
 from fedcausal.coordinator.audit.database import DATABASE_NAME, AuditDatabase
-from fedcausal.coordinator.cluster_report import connect_to_replica
+from fedcausal.coordinator.cluster_report import connect_to_replica, fetch_health_reports
 from fedcausal.protocol.errors import InputError, NotFoundError, UnavailableError
 from fedcausal.protocol.files import sync_directory
 from fedcausal.transport.connection import Connection
@@ -17,27 +17,33 @@ from fedcausal.transport.connection import Connection
 _PAGE_TIMEOUT = 120.0
 
 
-def copy_audit_trail(connection: Connection, directory: Path) -> None:
-    """Add one replica's new blocks. Take those that are damaged there, or in `directory`, from the others."""
-    with closing(AuditDatabase(directory)) as database:
+def copy_audit_trail(connection: Connection, directory: Path) -> list[StoredBlock]:
+    """Add the new blocks of each reachable replica, since any of them may lag in copying its peers' blocks.
+
+    Return the damaged blocks, of a replica or of `directory`, for which none has an intact copy.
+    """
+    with closing(AuditDatabase(directory)) as database, ExitStack() as stack:
         damaged = _list_damaged_blocks(database)
         was_damaged = bool(damaged)
         # A replica of an earlier release responds with 404.
         with suppress(NotFoundError):
             _add_new_blocks(connection, database, damaged)
+        urls = [member.url for member in api.GET_CLUSTER.call(connection).members if member.url]
+        replicas = [
+            stack.enter_context(closing(connect_to_replica(connection.credential, url, connection.witness)))
+            for url in fetch_health_reports(connection.credential, urls)
+        ]
+        for replica in replicas:
+            with suppress(NotFoundError, UnavailableError):
+                _add_new_blocks(replica, database, damaged)
+        for replica in replicas:
+            if not all(map(database.has_intact_copy, damaged)):
+                _add_all_blocks(replica, database)
         damaged = [block for block in damaged if not database.has_intact_copy(block)]
-        for member in api.GET_CLUSTER.call(connection).members if damaged else ():
-            if damaged and member.url:
-                _add_all_blocks(connection, member.url, database)
-                damaged = [block for block in damaged if not database.has_intact_copy(block)]
         if was_damaged:
-            damaged = list({*damaged, *_list_damaged_blocks(database)})
+            damaged += _list_damaged_blocks(database)
     sync_directory(directory)
-    if damaged:
-        raise UnavailableError(
-            f"the backup lacks {len(damaged)} audit blocks, such as {damaged[0].digest}: they are damaged, "
-            "and no reachable replica has an intact copy. Everything else is backed up"
-        )
+    return list({block.digest: block for block in damaged}.values())
 
 
 def check_audit_trail(directory: Path) -> None:
@@ -76,9 +82,8 @@ def _add_new_blocks(connection: Connection, database: AuditDatabase, damaged: li
             database.add_blocks(page.blocks, ())
 
 
-def _add_all_blocks(connection: Connection, url: str, database: AuditDatabase) -> None:
-    replica = connect_to_replica(connection.credential, url, connection.witness)
-    with closing(replica), suppress(NotFoundError, UnavailableError):
+def _add_all_blocks(replica: Connection, database: AuditDatabase) -> None:
+    with suppress(NotFoundError, UnavailableError):
         for page in _iterate_pages(partial(_fetch_page, replica)):
             database.add_blocks(page.blocks, ())
 

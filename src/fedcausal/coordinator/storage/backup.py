@@ -17,6 +17,7 @@ from fedcausal.coordinator.setup import (
     ClusterLayout,
     ReplicaAddress,
     create_replicas,
+    record_replica_urls,
     write_first_credential,
 )
 from fedcausal.coordinator.state.machine import decode_state, encode_state
@@ -89,8 +90,13 @@ def write_backup(connection: Connection, directory: Path) -> tuple[int, int]:
         write_atomically(directory / _SEGMENT_DIRECTORY_NAME / digest, content, mode=0o600)
     generation = api.GET_CLUSTER.call(connection).generation
     manifest = _Manifest(BACKUP_FORMAT_VERSION, cluster_id, state, compute_digest(state), generation)
+    damaged = copy_audit_trail(connection, directory / AUDIT_DIRECTORY_NAME)
     write_atomically(directory / _MANIFEST_NAME, msgspec.msgpack.encode(manifest), mode=0o600)
-    copy_audit_trail(connection, directory / AUDIT_DIRECTORY_NAME)
+    if damaged:
+        raise UnavailableError(
+            f"the backup lacks {len(damaged)} audit blocks, such as {damaged[0].digest}: they are damaged, "
+            "and no reachable replica has an intact copy. Everything else is backed up"
+        )
     return len(digests), len(absent)
 
 
@@ -142,6 +148,7 @@ def restore_backup(
             create_directory(target := replica_directory / AUDIT_DIRECTORY_NAME, mode=0o700)
             for path in trail_directory.iterdir():
                 shutil.copyfile(path, target / path.name)
+    record_replica_urls(output_directory, urls)
     write_first_credential(layout, authority, RESTORE_ADMIN_NAME, "admin", token)
     return layout
 
