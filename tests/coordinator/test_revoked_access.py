@@ -114,12 +114,10 @@ def test_restore_is_refused_while_the_replica_of_an_earlier_restore_runs(cluster
     run_command(cluster, "backup", tmp_path / "backup")
     for replica_id in list(cluster.nodes):
         cluster.stop_replica(replica_id)
-    original = cluster.directory
-    restore_backup(original, "first")
-    restore_backup(original, "second")
-    cluster.directory = tmp_path / "first"
-    cluster.start_replica("replica-1")
-    for directory in (original, tmp_path / "second"):
+    restore_backup(cluster.directory, "first")
+    restore_backup(cluster.directory, "second")
+    cluster.start_replica("replica-1", tmp_path / "first")
+    for directory in (cluster.directory, tmp_path / "second"):
         with pytest.raises(InputError, match="are running at"):
             restore_backup(directory, "third")
 

@@ -8,6 +8,7 @@ import shutil
 
 import pytest
 
+from fedcausal.site.service.replicated_history import open_link
 from fedcausal.site.storage.directory import SiteDirectory
 from testbed.coordinator_cluster import wait_until
 from tests.site.test_steward_commands import write_export
@@ -181,6 +182,32 @@ def test_confirmation_deducts_the_lost_charges_that_the_checkpoint_has_counted(d
         deployment.run_steward_command("confirm-spending", "--yes")
     report = json.loads(deployment.run_steward_command("ledger", "--json"))
     assert report["lifetime_rho"] == pytest.approx(1 - lost_rho) and lost_rho > 0.07
+
+
+def test_export_whose_charges_are_lost_keeps_its_noise(deployment):
+    deployment.back_up_cluster()
+    deployment.start_service()
+    roster_version, _ = publish_graph(deployment)
+    deployment.restore_cluster()
+    deployment.service.kill()
+    shutil.rmtree(deployment.site_path / "state")
+    deployment.run_steward_command("confirm-spending", "--yes")
+    deployment.start_service()
+    assert publish_graph(deployment)[0] == roster_version
+
+
+def test_steward_withholds_the_evidence_of_a_retracted_export(deployment):
+    deployment.start_service()
+    publish_graph(deployment)
+    deployment.service.kill()
+    deployment.run_steward_command("retract", "--yes")
+    for _ in range(2):
+        deployment.run_steward_command("approve", "--yes", "--no-evidence", "--exclude", "crp")
+    with open_link(directory := SiteDirectory(deployment.site_path), 30) as link:
+        assert not link.get_consent().allows_evidence_bundles
+    config = directory.read_config()
+    assert tuple(item.name for item in config.approved_variables) == config.approval.variable_names
+    assert "no snapshot" in deployment.run_steward_command("approve", "-y", "--variables", "crp", exit_code=2)
 
 
 @pytest.mark.parametrize("options", [("--add",), ()], ids=["addition", "refresh"])

@@ -120,7 +120,7 @@ def approve_study(
                 f"--search-rho {search_rho:g} exceeds --lifetime-rho {options.lifetime_rho:g}; lower "
                 "--search-rho"
             )
-        names = _select_variables(directory, config, current, variables, exclude or [])
+        names = _select_variables(directory, config, current, variables, exclude or [], study)
         approval = _override_fields(
             current, variable_names=names, options=options, allows_evidence_bundles=evidence
         )
@@ -206,7 +206,9 @@ def _review_approval(
     command = Approve(approval, dictionary=(dictionary := study.dictionary if study else None))
     forecast = build_forecast(directory, apply_command(config, command))
     site_output.print_approval(approval)
-    changed_names = config.list_changed_variables(directory.read_newest_snapshot().dictionary)
+    if config.newest_snapshot is None:
+        return command
+    changed_names = config.list_changed_variables(config.newest_snapshot.dictionary)
     site_output.print_names(
         "Defined otherwise than at the last approval",
         sorted(set(changed_names) & set(approval.variable_names)),
@@ -297,11 +299,14 @@ def _select_variables(
     approval: "Approval",
     variables: list[str] | None,
     exclude: list[str],
+    study: "Study | None",
 ) -> tuple[str, ...]:
     from fedcausal.site.lifecycle.enrolment import list_frozen_variables
 
-    snapshot = directory.read_newest_snapshot()
     known_names = {name for item in config.list_snapshots() for name in item.dictionary.names}
+    if not known_names:
+        # The records are retracted, and the approval can only be restricted.
+        known_names.update(approval.variable_names, study.dictionary.names if study else ())
     if not variables:
         if config.has_approval_conflict and not config.approved_variables:
             raise InputError("the conflicting approvals share no variable; pass --variables")
@@ -313,7 +318,7 @@ def _select_variables(
     excluded_names = set(split_names(",".join(exclude)))
     # A misspelled exclusion would otherwise release the variable.
     for name in sorted((names | excluded_names) - known_names):
-        snapshot.dictionary.get_index(name)
+        directory.read_newest_snapshot().dictionary.get_index(name)
     return tuple(sorted(names - excluded_names))
 
 

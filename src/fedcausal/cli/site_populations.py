@@ -27,12 +27,12 @@ def select_populations(
     from fedcausal.site.lifecycle.state import PopulationApproval
 
     config = forecast.config
-    assert config.approval and config.newest_snapshot
+    assert config.approval
     approved = {item.population.name: item for item in config.approval.populations}
     if rho is not None and not added_names:
         raise InputError("--population-rho is the price of the populations in --population; name one")
     for name in added_names:
-        if study is None or config.table is None:
+        if study is None or config.table is None or config.newest_snapshot is None:
             cause = "the coordinator, which holds its definition" if study is None else "the site's records"
             raise InputError(f"population {name!r} cannot be approved without {cause}")
         defined = {population.name: population for population in study.populations}

@@ -1,13 +1,13 @@
 """A backup that succeeds has the audit entries that its cluster has stored (O1, A7).
 
-The first replica cannot write its audit trail, because another process holds the database's lock. The other
-replicas serve and store 60 reads. The operator takes a backup and restores it. The control holds no lock.
+The first replica's audit database reaches the process's limit on file sizes, as on a full volume, while its
+smaller log does not. The other replicas serve and store 60 reads. The operator takes a backup and restores
+it. The control sets no limit.
 """
 
 import json
-import sqlite3
+import resource
 import time
-from contextlib import closing
 
 from tool_harness import OPTIONS, Cluster, run_scenario
 
@@ -15,17 +15,18 @@ from tool_harness import OPTIONS, Cluster, run_scenario
 def check_backup():
     with Cluster() as cluster:
         cluster.deploy_nodes(has_sites=False)
-        cluster.run_command("cluster", "audit")
-        path = cluster.get_replica_directory("replica-1") / "audit/trail.sqlite3"
-        with closing(sqlite3.connect(path, 30)) as database:
-            if not OPTIONS.control:
-                database.execute("BEGIN IMMEDIATE")
-            for _ in range(60):
-                assert cluster.send_request("replica-2", "GET", "/v1/schedules")[0] == 200
-            time.sleep(5)
-            if cluster.log_command("cluster", "backup", "backup").returncode:
-                return False, "the backup fails"
-            cluster.stop_replicas()
+        path = cluster.get_replica_directory("replica-1") / "audit/trail.sqlite3-wal"
+        while not path.exists() or path.stat().st_size < 2 << 20:
+            cluster.send_request("replica-1", "GET", "/v1/searches")
+            time.sleep(0.1)
+        if not OPTIONS.control:
+            limit = path.stat().st_size
+            resource.prlimit(cluster.processes["replica-1"].pid, resource.RLIMIT_FSIZE, (limit, limit))
+        for _ in range(60):
+            assert cluster.send_request("replica-2", "GET", "/v1/schedules")[0] == 200
+        time.sleep(5)
+        if cluster.log_command("cluster", "backup", "backup").returncode:
+            return False, "the backup fails"
         cluster.restore_backup("backup")
         output = cluster.run_command("cluster", "audit", "--json", "--path", "/v1/schedules").stdout
         read_count = len(json.loads(output)["records"])

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fedcausal.privacy.prices import MIN_LIFETIME_RHO
-from fedcausal.protocol.dictionary import Dictionary
+from fedcausal.protocol.dictionary import Dictionary, FollowUp
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import additions, commands
 from fedcausal.site.lifecycle.exports import advance_calendar, approve_dictionary
@@ -60,12 +60,17 @@ def _record_decision(config: SiteConfig, **changes: object) -> SiteConfig:
 
 
 def _approve_study(config: SiteConfig, command: commands.Approve) -> SiteConfig:
-    if not (snapshots := config.list_snapshots()):
+    names, snapshots = set(command.approval.variable_names), config.list_snapshots()
+    # After a retraction, the steward can still restrict the earlier approval, such as its evidence.
+    if not (snapshots or (config.approval and names.issubset(config.approval.variable_names))):
         raise InputError("the site has no snapshot to approve; run `fedcausal site snapshot` first")
     # An export in service can have a variable that the newest dictionary has dropped.
     dictionaries = {name: item.dictionary for item in snapshots for name in item.dictionary.names}
-    variables, follow_ups = [], []
-    for name in sorted(set(command.approval.variable_names)):
+    variables = [item for item in config.approved_variables if item.name in names and not snapshots]
+    follow_ups: list[FollowUp | None] = [
+        item for item in config.approved_follow_ups if item.name in names and not snapshots
+    ]
+    for name in sorted(names) if snapshots else ():
         dictionary = dictionaries.get(name, snapshots[-1].dictionary)
         variables.append(dictionary.variables[dictionary.get_index(name)])
         follow_ups.append(dictionary.get_follow_up(name))
