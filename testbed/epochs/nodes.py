@@ -101,8 +101,8 @@ class SimulatedSite:
         self.apply_command(commands.Approve(Approval(names, self.options), dictionary=self.dictionary))
 
     def replace_export(self) -> Price | None:
-        table = self.config.table
-        if price := quote_export(table, self.charges, get_epoch(self.today)) if table else None:
+        table, site_config = self.config.table, self.authority.site_config
+        if price := quote_export(table, self.charges, get_epoch(self.today), site_config) if table else None:
             self.apply_command(commands.Replace(price))
         return price
 

@@ -2,7 +2,7 @@
 
 import itertools
 import random
-from datetime import timedelta
+from datetime import date, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -118,9 +118,10 @@ def test_addition_is_refused_if_the_snapshot_has_changed_since_its_check():
 
 
 def test_lowered_budget_ends_no_withdrawal_and_can_be_exhausted():
-    history = append_commands(create_history("first"), commands.Withdraw(), commands.LowerBudget(0.25))
+    partial, total = (commands.LowerBudget(rho, (), date(2027, 1, 1)) for rho in (0.25, 2))
+    history = append_commands(create_history("first"), commands.Withdraw(), partial)
     assert history.config.is_withdrawn and history.config.approval.options.lifetime_rho == 0.75
-    assert append_commands(history, commands.LowerBudget(2)).config.approval.options.lifetime_rho < 1e-9
+    assert append_commands(history, total).config.approval.options.lifetime_rho < 1e-9
 
 
 @pytest.mark.parametrize("seed", range(200))

@@ -221,7 +221,7 @@ def print_waiting_export(forecast: "Forecast", directory: "SiteDirectory") -> No
         return print_warning("the waiting export is lost until `fedcausal site recover` restores it")
     start_date, price = forecast.find_start_date(), forecast.quote_replacement()
     has_offer = config.list_offered_exports(directory.read_keys())
-    cause = f"until {start_date}, when the next period starts" if start_date else "for budget"
+    cause = f"until {start_date}" if start_date else "for budget"
     message = f"the export is NOT IN SERVICE: it waits {cause}. "
     message += "The previous one stays in service." if has_offer else "No graph uses this site meanwhile."
     if has_offer and config.export and config.export.is_closed:

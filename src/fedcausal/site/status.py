@@ -152,7 +152,7 @@ def _find_waiting_command(directory: SiteDirectory, forecast: Forecast, study: S
     limits = {account: limit + _AMPLE_RHO for account, limit in config.table.limits.items()}
     table = replace(config.table, limits=limits, export_rho=config.table.export_rho or MIN_EXPORT_RHO)
     # Otherwise the quarter's noise floor is used up, which no command changes.
-    lacks_only_budget = quote_export(table, forecast.charges, epoch)
+    lacks_only_budget = quote_export(table, forecast.charges, epoch, forecast.site_config)
     return _format_command(directory, "approve", "--lifetime-rho RHO") if lacks_only_budget else ""
 
 

@@ -13,7 +13,7 @@ from collections import defaultdict
 from datetime import date, timedelta
 
 import pandas
-from operator_harness import ENVIRONMENT, compute_hash
+from operator_harness import ENVIRONMENT
 from tool_harness import OPTIONS, Cluster, log_event, run_scenario, wait_until
 
 STUDIES = ("default", "renal")
@@ -30,7 +30,7 @@ class Campaign:
         self.withdrawn, self.withheld, self.retracted = set(), set(), defaultdict(set)
         self.excluded, self.frozen = defaultdict(set), defaultdict(list)
         self.is_member, self.is_revoked, self.spent_rho = True, False, 0.0
-        self.graph_hashes, self.last_result, self.has_backup, self.has_site_copy = {}, None, False, False
+        self.has_backup = self.has_site_copy = self.has_lost_charges = False
         self.invitation = f"cluster/credentials/{SUBJECT}.json"
 
     def report_violation(self, text):
@@ -129,7 +129,10 @@ class Campaign:
     def toggle_evidence(self, study):
         is_withheld = study in self.withheld
         self.withheld.discard(study)
-        if not self.approve_study(study, "--evidence" if is_withheld else "--no-evidence") and not is_withheld:
+        if (
+            not self.approve_study(study, "--evidence" if is_withheld else "--no-evidence")
+            and not is_withheld
+        ):
             self.withheld.add(study)
 
     def toggle_variable(self, study):
@@ -169,7 +172,6 @@ class Campaign:
 
     def write_backup(self, _):
         self.has_backup = not self.run_command("cluster", "backup", "backup").returncode
-        self.backup_ids = set(self.graph_hashes)
 
     def restore_site(self):
         if self.has_site_copy:
@@ -207,7 +209,6 @@ class Campaign:
         if self.has_backup:
             self.counter += 1
             self.cluster.restore_backup("backup", f"restored-{self.counter}")
-            self.graph_hashes = {k: v for k, v in self.graph_hashes.items() if k in self.backup_ids}
             self.run_command("study", "add" if self.is_member else "remove", "renal", SUBJECT)
             self.run_command("cluster", "reinstate", *self.cluster.sites[1:])
             if self.is_revoked:
@@ -216,7 +217,9 @@ class Campaign:
                 self.rotate_token()
 
     def archive_searches(self, study):
-        self.run_command("cluster", "archive", f"archive-{self.counter}", "--before", "2100-01-01", study=study)
+        self.run_command(
+            "cluster", "archive", f"archive-{self.counter}", "--before", "2100-01-01", study=study
+        )
 
     def follow_status(self):
         """Start the service and take the steps that need no decision. Return the remaining required ones."""
@@ -262,7 +265,6 @@ class Campaign:
         graph = cluster.get_resource(f"/v1/graphs/{search_id}", study)["graph"]
         if cohorts and study in self.withheld and "concealed" not in json.dumps(graph):
             self.report_violation(f"{search_id} of {study} shows withheld evidence")
-        self.graph_hashes[study, search_id] = compute_hash([[e["source"], e["target"]] for e in graph["edges"]])
         return [item["cohort_id"] for item in cohorts], [
             item for item in status["excluded_sites"] if item["name"] == SUBJECT
         ]
@@ -270,9 +272,9 @@ class Campaign:
     def check_settled_state(self):
         steps, result = self.follow_status(), {}
         for study in STUDIES:
-            is_expected = not (
-                steps or self.is_revoked or self.withdrawn & {"default", study}
-            ) and (self.is_member or study == "default")
+            is_expected = not (steps or self.is_revoked or self.withdrawn & {"default", study}) and (
+                self.is_member or study == "default"
+            )
             result[study], cause = self.search_study(study)
             if is_expected and not result[study]:
                 time.sleep(10)

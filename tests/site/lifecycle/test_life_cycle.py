@@ -226,5 +226,6 @@ def test_export_of_another_secret_or_answer_version_is_not_offered_under_its_ids
 def test_correction_that_has_answered_nothing_stays_in_service_under_a_lowered_budget(site):
     site.refresh_export(1)
     price = site.replace_export()
-    site.apply_command(commands.LowerBudget(0.1))
+    site.options = BudgetOptions(lifetime_rho=0.9)
+    site.approve_study(site.config.approval.variable_names)
     assert list_cohort_ids(site) and site.config.export.reservation.price.rho < price.rho

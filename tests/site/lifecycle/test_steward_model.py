@@ -92,7 +92,8 @@ def test_new_price_keeps_an_unanswered_correction_in_service_while_another_expor
     site.replace_export()
     site.dictionary, site.column_names = EXTENDED_DICTIONARY, EXTENDED_DICTIONARY.names
     waiting_entry = site.refresh_export(2)
-    site.apply_command(commands.LowerBudget(0.1))
+    site.options = BudgetOptions(lifetime_rho=0.9)
+    site.approve_study(site.config.approval.variable_names)
     assert list_cohort_ids(site) and site.config.waiting_snapshot.cohorts == (waiting_entry,)
 
 

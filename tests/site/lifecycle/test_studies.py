@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.prices import BudgetOptions
 from fedcausal.privacy.reservations import FLOOR_SHARE_PER_RHO, compose_charges, get_account
-from fedcausal.protocol.epochs import QUERY_ROUNDS, get_epoch
+from fedcausal.protocol.epochs import QUERY_ROUNDS, get_epoch, get_epoch_start
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import commands
+from fedcausal.site.lifecycle.calendar_updates import Forecast
 from fedcausal.site.lifecycle.history import History
 from fedcausal.site.lifecycle.state import SiteConfig
 from fedcausal.site.publication.authorization import RefusalError, Request, authorize_offers
@@ -77,6 +78,21 @@ def test_studies_leave_the_floor_of_the_default_export_and_the_last_waits_for_th
     last.advance_date(last.today + timedelta(92))
     release_offer(last)
     assert last.config.export.reservation.epoch == get_epoch(site.today) + 1
+
+
+def test_study_waits_for_the_next_quarter_beside_a_correction_that_has_answered_nothing():
+    site = start_site(100_000)
+    release_offer(site)
+    earlier = start_study(site, "earlier")
+    site.refresh_export(1)
+    site.replace_export()
+    earlier.advance_date(earlier.today + timedelta(1))
+    for study in (earlier, start_study(site, "later")):
+        assert study.authority.status == "no_export"
+        start_date = Forecast(study.config, study.charges, study.today, site.config).find_start_date()
+        assert start_date == get_epoch_start(get_epoch(site.today) + 1)
+        study.advance_date(start_date)
+        release_offer(study)
 
 
 def test_fits_of_all_studies_share_one_allowance(site):

@@ -43,7 +43,7 @@ class Forecast:
 
     def quote_replacement(self) -> Price | None:
         table = self.config.table
-        return quote_export(table, self.charges, get_epoch(self.today)) if table else None
+        return quote_export(table, self.charges, get_epoch(self.today), self.site_config) if table else None
 
     def is_own_cohort(self, entry: CohortEntry) -> bool:
         export = self.config.export
@@ -77,13 +77,14 @@ class Forecast:
         return table is not None and not is_refresh_included(table, self.charges, get_epoch(self.today))
 
     def find_start_date(self) -> date | None:
-        """Return the first day of the next period that can pay for the waiting export."""
+        """Return the first day of the next quarter in which the waiting export is included and has room."""
         if (table := self.config.table) is None:
             return None
         first_period = table.get_period(get_epoch(self.today)) + 1
-        for period in range(first_period, max(table.period_count, first_period) + 1):
-            epoch = table.get_first_epoch(period)
-            if is_refresh_included(table, self.charges, epoch) and quote_export(table, self.charges, epoch):
+        last_epoch = table.get_first_epoch(max(table.period_count, first_period))
+        for epoch in range(get_epoch(self.today) + 1, last_epoch + 1):
+            is_included = is_refresh_included(table, self.charges, epoch)
+            if is_included and quote_export(table, self.charges, epoch, self.site_config):
                 return get_epoch_start(epoch)
         return None
 

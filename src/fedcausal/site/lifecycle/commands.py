@@ -56,9 +56,15 @@ class Approve:
 
 @dataclass(frozen=True)
 class LowerBudget:
-    """Deducts charges that the ledger has lost from the lifetime budget. A withdrawal stays in force."""
+    """Deducts charges that the ledger has lost from the lifetime budget. A withdrawal stays in force.
+
+    The export in service may have answered in the lost entries, so it keeps its price and thus its noise.
+    """
 
     missing_rho: float
+    # What remains of the ledger.
+    charges: Sequence[Charge]
+    today: date
 
 
 @dataclass(frozen=True)

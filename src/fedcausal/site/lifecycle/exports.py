@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from datetime import date
 from functools import cache, partial
 
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from fedcausal.protocol.epochs import PLAN_ROUNDS, Price, get_epoch
 from fedcausal.protocol.study_names import DEFAULT_STUDY
 from fedcausal.site.lifecycle import additions
 from fedcausal.site.lifecycle.commands import AdvanceDate, Projection
-from fedcausal.site.lifecycle.quotes import is_refresh_included, quote_export
+from fedcausal.site.lifecycle.quotes import is_refresh_included, list_reservations, quote_export
 from fedcausal.site.lifecycle.state import (
     Approval,
     Export,
@@ -108,7 +109,9 @@ def _update_study_table(config: SiteConfig, options: BudgetOptions, command: Adv
     # Another study can take the rest of the floor before this export has answered.
     if config.export and (
         (not kept_rho and not _keeps_population_price(config.export, options, command))
-        or find_exceeded_limit(table, command.charges, [config.export.reservation])
+        or find_exceeded_limit(
+            table, command.charges, [*list_reservations(command.site_config), config.export.reservation]
+        )
     ):
         config = _restart_unreleased_export(config, command)
     return replace(config, table=table)
@@ -159,21 +162,26 @@ def _rebuild_table(config: SiteConfig, options: BudgetOptions, command: AdvanceD
             noisy_record_count=additions.draw_noisy_count(noise_key, projection.row_count, price.rho),
             size_charge=Charge(index, "size", query_id, "size", price),
         )
+    return divide_budget(config, options, command.charges, command.today)
+
+
+def divide_budget(
+    config: SiteConfig, options: BudgetOptions, charges: Sequence[Charge], today: date
+) -> SiteConfig:
+    """Return `config` with the table of `options`. The export in service counts at its present price."""
     # The ledger may not have the size charge yet.
     size_index = config.size_charge and config.size_charge.snapshot_index
-    charges = [
-        item for item in command.charges if (item.purpose, item.snapshot_index) != ("size", size_index)
-    ]
+    charges = [item for item in charges if (item.purpose, item.snapshot_index) != ("size", size_index)]
     active = [config.export.reservation] if config.export else []
     committed_rhos = sum_committed_rhos([*charges, *filter(None, [config.size_charge])], active)
-    epoch = get_epoch(command.today)
+    epoch = get_epoch(today)
     table = build_price_table(options, committed_rhos, config.noisy_record_count, epoch, config.table)
     return replace(config, table=table)
 
 
 def _choose_price(table: PriceTable, replacement_price: Price | None, command: AdvanceDate) -> Price | None:
     epoch = get_epoch(command.today)
-    quote = quote_export(table, command.charges, epoch)
+    quote = quote_export(table, command.charges, epoch, command.site_config)
     if quote is None or is_refresh_included(table, command.charges, epoch):
         return quote
     return replacement_price and Price(

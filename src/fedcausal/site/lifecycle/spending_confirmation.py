@@ -4,10 +4,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Offer
+from fedcausal.api.site_messages import LedgerPage, Offer
+from fedcausal.privacy.ledger import LedgerChain
 from fedcausal.protocol.errors import AuthorizationError
+from fedcausal.runtime.calendar_clock import get_today
 from fedcausal.site.lifecycle.commands import LowerBudget
 from fedcausal.site.publication.offer import build_empty_offer
+from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.replicated_history import ReplicatedHistory, open_link
 from fedcausal.site.service.replicated_ledger import (
     RESTORE_CAUSE,
@@ -33,14 +36,23 @@ class SpendingReview:
     causes: list[str]
 
 
+def _fetch_chain(
+    directory: SiteDirectory, link: CoordinatorLink, site_name: str
+) -> tuple[LedgerChain, LedgerPage]:
+    """Return the entries that the site and the coordinator hold together, and the coordinator's last page."""
+    chain = read_intact_chain(directory, site_name)
+    while (page := link.get_ledger_page(chain.head_sequence_number)).entries:
+        for signed_entry in page.entries:
+            chain.add_entry(signed_entry, chain.verify_successor(signed_entry))
+    return chain, page
+
+
 def review_spending(directory: SiteDirectory, timeout: float) -> SpendingReview:
     """Catch up with the coordinator's history, and compare the ledgers with the checkpoints."""
     with open_link(directory, timeout) as link:
         site_name = ReplicatedHistory(directory, link).synchronize().config.site_name
-        checkpoints, chain = directory.read_checkpoints(), read_intact_chain(directory, site_name)
-        while (page := link.get_ledger_page(chain.head_sequence_number)).entries:
-            for signed_entry in page.entries:
-                chain.add_entry(signed_entry, chain.verify_successor(signed_entry))
+        checkpoints = directory.read_checkpoints()
+        chain, page = _fetch_chain(directory, link, site_name)
     causes, missing_rhos = [RESTORE_CAUSE] if is_restored_ledger(directory, page) else [], []
     for path, checkpoint in checkpoints.items():
         if not contains_checkpoints(chain, [checkpoint]):
@@ -78,9 +90,10 @@ def confirm_spending(directory: SiteDirectory, missing_rho: float, timeout: floa
             history.put_offer(build_offer, ledger_head_digest=ledger.chain.head_digest)
 
     with open_link(directory, timeout) as link:
-        (history := ReplicatedHistory(directory, link)).synchronize()
+        site_name = (history := ReplicatedHistory(directory, link)).synchronize().config.site_name
         if missing_rho:
-            directory.commit_command(LowerBudget(missing_rho))
+            chain, _ = _fetch_chain(directory, link, site_name)
+            directory.commit_command(LowerBudget(missing_rho, chain.charges, get_today()))
             history.synchronize()
         if not update_local_ledger(directory, link, timeout, accept_ledger):
             # The running service has the ledger, and lacks only a confirmed checkpoint.

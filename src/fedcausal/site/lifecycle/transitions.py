@@ -6,7 +6,7 @@ from fedcausal.privacy.prices import MIN_LIFETIME_RHO
 from fedcausal.protocol.dictionary import Dictionary, FollowUp
 from fedcausal.protocol.errors import InputError
 from fedcausal.site.lifecycle import additions, commands
-from fedcausal.site.lifecycle.exports import advance_calendar, approve_dictionary
+from fedcausal.site.lifecycle.exports import advance_calendar, approve_dictionary, divide_budget
 from fedcausal.site.lifecycle.retractions import retract_records
 from fedcausal.site.lifecycle.state import (
     CohortEntry,
@@ -35,8 +35,8 @@ def apply_command(config: SiteConfig, command: commands.Command) -> SiteConfig:
             return replace(config, checkpoint_path=path)
         case commands.Approve():
             return _approve_study(config, command)
-        case commands.LowerBudget(missing_rho):
-            return _lower_budget(config, missing_rho)
+        case commands.LowerBudget():
+            return _lower_budget(config, command)
         case commands.Withdraw():
             return replace(config, is_withdrawn=True)
         case commands.Refresh(snapshot):
@@ -89,7 +89,8 @@ def _approve_study(config: SiteConfig, command: commands.Approve) -> SiteConfig:
     return approve_dictionary(config, command.dictionary) if command.dictionary else config
 
 
-def _lower_budget(config: SiteConfig, missing_rho: float) -> SiteConfig:
+def _lower_budget(config: SiteConfig, command: commands.LowerBudget) -> SiteConfig:
+    missing_rho = command.missing_rho
     if (approval := config.approval) is None:
         raise InputError(
             f"the site has no budget to lower by rho {missing_rho:g}; run `fedcausal site approve`"
@@ -98,6 +99,8 @@ def _lower_budget(config: SiteConfig, missing_rho: float) -> SiteConfig:
         raise InputError(f"missing_rho must be at least 0, not {missing_rho}")
     lifetime_rho = max(approval.options.lifetime_rho - missing_rho, MIN_LIFETIME_RHO)
     options = replace(approval.options, lifetime_rho=lifetime_rho)
+    if config.table:
+        config = divide_budget(config, options, command.charges, command.today)
     return _record_decision(config, approval=replace(approval, options=options))
 
 

@@ -21,6 +21,7 @@ from fedcausal.privacy.round_prices import get_round_price
 from fedcausal.privacy.study_charges import choose_population_index, find_exceeded_limit
 from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, QUERY_ROUNDS, Price, Purpose
 from fedcausal.site.lifecycle.populations import list_population_exports
+from fedcausal.site.lifecycle.quotes import list_reservations
 from fedcausal.site.lifecycle.state import Export, SealedCohort, SiteConfig
 
 
@@ -239,8 +240,7 @@ def _reserve_population(authority: Authority, charges: Sequence[Charge], cohort:
 
 def _check_study_limits(authority: Authority, charges: Sequence[Charge], reservation: Reservation) -> None:
     """The default study's export counts in full, also if it has answered nothing yet."""
-    export = (authority.site_config or authority.config).export
-    active = [export.reservation, *(item.reservation for item in export.cohorts)] if export else []
+    active = list_reservations(authority.site_config or authority.config)
     if detail := find_exceeded_limit(authority.site_table, charges, [*active, reservation]):
         raise RefusalError("over_budget", detail)
 
