@@ -37,6 +37,8 @@ _SEND_TIMEOUT = 60
 _MAX_HEADER_BYTES = 16 << 10
 _BACKLOG = 2048
 _WEB_URL_INTERVAL = 2.0
+# In seconds, and below TimeoutStopSec of the systemd unit.
+_STOP_TIMEOUT = 600.0
 
 
 class _HttpProtocol(HttpToolsProtocol):
@@ -108,7 +110,22 @@ class _Server(uvicorn.Server):
 async def serve_replica(
     directory: Path, thread_count: int, bind_host: str | None = None, web_listener: WebListener | None = None
 ) -> None:
-    """Return after SIGINT or SIGTERM. Raise if the replica cannot start or its log fails."""
+    """Return after SIGINT or SIGTERM. Raise if the replica cannot start or its log fails.
+
+    A leader first runs `Node.prepare_stop`, which a second signal ends.
+    """
+
+    async def wait_for_signal() -> None:
+        await stop_requested.wait()
+        stop_requested.clear()
+
+    async def prepare_stop() -> None:
+        await wait_for_signal()
+        steps = [asyncio.create_task(step) for step in (node.prepare_stop(), wait_for_signal())]
+        await asyncio.wait(steps, timeout=_STOP_TIMEOUT, return_when=asyncio.FIRST_COMPLETED)
+        for step in steps:
+            step.cancel()
+
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, stop_requested.set)
@@ -116,7 +133,7 @@ async def serve_replica(
         tasks = [
             asyncio.create_task(step)
             for step in (
-                stop_requested.wait(),
+                prepare_stop(),
                 node.store.log.wait_until_stopped(),
                 repeat_duty(node.services.keep_spare_worker),
                 repeat_duty(_keep_gateway, node, directory, bind_host),
