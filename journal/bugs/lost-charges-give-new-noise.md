@@ -15,3 +15,5 @@ The two releases took 0.625 and 0.543 of one quarter's noise floor.
 It needs a new stored format. The lifetime budget holds without it.
 
 **Test.** `test_export_whose_charges_are_lost_keeps_its_noise` in `tests/site/test_rolled_back_site.py`. Two tests used `LowerBudget` to get a lower price, and now use an approval of the same budget.
+
+**Open.** `test_changed_export_after_lost_charges_stays_within_the_floor` in `tests/site/lifecycle/test_lost_charges.py` is an expected failure for the changed export.

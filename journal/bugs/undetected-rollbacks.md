@@ -35,3 +35,9 @@ So any rule either loses the entry, or stops that history too. Let A and B confi
 
 **Open in 0.11.0.** The expected failure above became a test of the witnesses. The losses themselves remain. `test_no_entry_replaces_a_confirmed_one_whose_holders_are_lost` and `test_forced_removal_of_running_replicas_does_not_split_the_cluster` in `tests/replication/test_open_bugs.py` are expected failures.
 Until a witness connects, a rolled-back cluster accepts a second search under a lost id: `test_rolled_back_cluster_refuses_the_id_of_a_lost_search` in `tests/coordinator/test_open_bugs.py` is an expected failure. The removed replicas with old disks have no test.
+
+**Release 0.12.0.** One more rule was considered for the time before the first witness: after a start of all replicas, publish nothing until a witness has connected or a delay has passed.
+It could help only where a witness is about to connect, so that race was measured first (`tests/cases/operator/rollback_races_with_sites.py`): 3 replicas start from old disks beside 3 running sites,
+while a script without a position submits the lost id in a loop. The sites stopped the cluster first in 5 of 5 trials, and none of 18,725 submissions was accepted. So a delay gains nothing there, and it was not built.
+Without a running witness, the disks and the requests equal those of a cluster that lost nothing, and a rule that waits for one would stop every `--stored-only` search while the sites are down.
+The cases in the table stay impossible for the reason given there. A forced removal of running replicas that reach neither the operator nor a survivor is the same: they cannot learn of it, and must keep serving as a majority.
