@@ -4,11 +4,13 @@ from collections import Counter
 
 import msgspec
 
+from fedcausal.evidence.description.groups import describe_grouping_obstacle
 from fedcausal.evidence.wording import describe_conflicts
 from fedcausal.export.layout.bends import compute_bends
 from fedcausal.export.layout.drawing import compute_layout
 from fedcausal.export.layout.geometry import HUB_DEGREE
 from fedcausal.graph.pairs import format_edge, orient_pair
+from fedcausal.protocol.dictionary_types import get_declared_type
 from fedcausal.protocol.graph_document import Edge, Grade, GraphDocument, MarkName
 from fedcausal.protocol.roster import Roster
 from fedcausal.web.provenance import (
@@ -34,6 +36,9 @@ class NodeView(msgspec.Struct, frozen=True):
     site_count: int
     # The number of other variables that some site observes together with this one.
     tested_pair_count: int
+    # As in variables.csv, where `type` has an event as binary, and a count or a date as continuous.
+    declared_type: str
+    can_define_groups: bool
 
 
 class Leaning(msgspec.Struct, frozen=True):
@@ -96,6 +101,8 @@ def build_graph_view(graph: GraphDocument, roster: Roster, publication: Publicat
                 roster.dictionary.get_variable(node.name).type,
                 site_counts[node.name],
                 len(nodes) - 1 - untested_counts[node.name],
+                get_declared_type(roster.dictionary, roster.dictionary.get_variable(node.name)),
+                not describe_grouping_obstacle(roster.dictionary, node.name),
             )
             for node in nodes
         ],

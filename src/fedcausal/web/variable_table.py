@@ -28,6 +28,6 @@ def create_variable_table(description: Description) -> Html:
         [
             create_section("Data check", findings or no_findings, class_name="notice" if findings else None),
             create_paragraphs(wording.list_caveats(description), "muted"),
-            create_table(wording.list_headings(description), rows),
+            create_table(wording.list_headings(description), rows, "variable-table"),
         ]
     )

@@ -26,6 +26,7 @@ from fedcausal.effects.scales import CohortVariable, LevelScale, Scale, build_sc
 from fedcausal.evidence.description.distributions import RANK_RESOLUTION, Floats, estimate_moments
 from fedcausal.evidence.description.results import Estimate, VariableSummary
 from fedcausal.independence.site_differences import RANK_NOISE_RATIO, SiteMarginal
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.queries import MomentQuery
 from fedcausal.queries.features import MAX_BASIS_SIZE, build_feature_maps, scale_feature_map
@@ -55,21 +56,28 @@ class _Group(NamedTuple):
     means: list[Estimate]
 
 
-def summarize_groups(
-    consortium: Consortium, blanks: Sequence[VariableSummary], by: str
-) -> list[VariableSummary]:
-    """Return a summary of each of `blanks` for each level of `by` that the answers can describe."""
-    variable = consortium.dictionary.get_variable(by)
+def describe_grouping_obstacle(dictionary: Dictionary, by: str) -> str:
+    """Return why the variable `by` cannot define groups, or an empty string if it can."""
+    variable = dictionary.get_variable(by)
     # The features of an ordinal variable with more levels do not determine a level.
     limit = MAX_BASIS_SIZE + 1 if variable.type == "ordinal" else _MAX_GROUP_COUNT
     if not 0 < len(variable.levels) <= limit:
         kind = f"has {len(variable.levels)} levels" if variable.levels else "is continuous"
-        raise InputError(f"the groups need a variable with 2 to {limit} levels, and {by!r} {kind}")
-    if consortium.dictionary.get_follow_up(by):
-        raise InputError(
+        return f"the groups need a variable with 2 to {limit} levels, and {by!r} {kind}"
+    if dictionary.get_follow_up(by):
+        return (
             f"the groups need a variable without a follow-up time, and {by!r} has one: the sites' "
             "covariances describe its rate, and not which records have the event"
         )
+    return ""
+
+
+def summarize_groups(
+    consortium: Consortium, blanks: Sequence[VariableSummary], by: str
+) -> list[VariableSummary]:
+    """Return a summary of each of `blanks` for each level of `by` that the answers can describe."""
+    if obstacle := describe_grouping_obstacle(consortium.dictionary, by):
+        raise InputError(obstacle)
     summarizer = _GroupSummarizer(consortium, {by, *(blank.variable for blank in blanks)}, by)
     return [
         summary

@@ -63,6 +63,7 @@ class App {
     setToken(null);
     study.setPermittedNames(null);
     document.title = "fedcausal";
+    delete document.body.dataset.role;
     this.cancelGraphRequest();
     this.shell.destroy();
     this.session.abort();
@@ -83,7 +84,7 @@ class App {
     ]);
     if (this.session.signal.aborted) return;
     if (this.searchList.error?.status === 401) return this.closeSession();
-    await this.refreshStudies();
+    await Promise.all([this.refreshStudies(), this.loadIdentity()]);
     if (this.session.signal.aborted) return;
     if (cluster) replicas.setMembers(cluster.members);
     const isHealthy = replicas.current.hasQuorum && !this.searchList.error;
@@ -94,6 +95,15 @@ class App {
     this.changesPage.update();
     this.statusBar.render();
     return this.sitesPage.update(cluster);
+  }
+
+  /** The style sheet and the list of searches hide the controls that the role would be refused. */
+  async loadIdentity() {
+    if (this.searchesPage.identity || !replicas.current.hasQuorum) return;
+    const identity = await getJson("v1/identity", {}, POLL_TIMEOUT_MS).catch(() => null);
+    if (!identity || this.session.signal.aborted) return;
+    this.searchesPage.identity = identity;
+    document.body.dataset.role = identity.role;
   }
 
   /** The user's studies are read once, and again when the cluster starts or stops refusing this one. */

@@ -29,39 +29,51 @@ function listSelected(select) {
 }
 
 export class EffectForm {
-  /** `variables` are all of the graph's names. */
-  constructor(searchId, pair, variables) {
-    const others = variables.filter((name) => !pair.includes(name));
+  /** `nodes` are all of the graph's variables. */
+  constructor(searchId, pair, nodes) {
+    const others = nodes.map(({ name }) => name).filter((name) => !pair.includes(name));
+    this.nodes = new Map(nodes.map((node) => [node.name, node]));
+    const modifiers = others.filter((name) => this.nodes.get(name).type !== "continuous");
     this.searchId = searchId;
     this.pairs = [pair, pair.toReversed()];
     this.direction = createSelect(this.pairs.map(([x, y], index) => [index, `${x} on ${y}`]));
     this.given = createNameChoice(others);
     this.controls = createNameChoice(others);
     this.measure = createSelect(MEASURES, "");
-    this.by = createSelect([["", "None"], ...others.map((name) => [name, name])], "");
-    this.share = createElement("input", { type: "number", step: "any", placeholder: "as needed" });
+    this.by = createSelect([["", "None"], ...modifiers.map((name) => [name, name])], "");
+    this.share = createElement("input", { type: "number", min: 0, max: 1, step: "any", placeholder: "as needed" });
     this.output = createElement("div", { role: "status" });
+    const showPrice = () => this.share.reportValidity() && this.runStep((request) => this.loadPrice(request));
     this.element = createDetails(
       "Estimate or fit an effect",
       false,
       createElement(
         "div",
-        { class: "controls", onchange: () => this.runStep(null) },
+        { class: "controls", onchange: () => this.handleChange() },
         createField("Effect of", this.direction),
         createField("Adjusted for", this.given),
         createField("Measure", this.measure),
         createField("In each level of", this.by),
         createField("Negative controls", this.controls),
-        createField("Share of the allowance, 0 to 1", this.share),
+        createElement("div", { class: "needs-analyst" }, createField("Share of the allowance, 0 to 1", this.share)),
       ),
       createElement(
         "div",
         { class: "badges actions" },
         createButton("Estimate for free", () => this.runStep((request) => this.loadEffects(request))),
-        createButton("Show the price of a fit", () => this.runStep((request) => this.loadPrice(request))),
+        createButton("Show the price of a fit", showPrice, "button needs-analyst"),
       ),
       this.output,
     );
+    this.handleChange();
+  }
+
+  /** A continuous outcome, or one with a follow-up time, has only one measure. */
+  handleChange() {
+    const outcome = this.nodes.get(this.pairs[this.direction.value][1]);
+    this.measure.disabled = outcome.type === "continuous" || outcome.declared_type === "event";
+    if (this.measure.disabled) this.measure.value = "";
+    this.runStep(null);
   }
 
   buildRequest() {

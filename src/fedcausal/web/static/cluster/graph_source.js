@@ -6,13 +6,12 @@ import { EffectForm } from "./effect_form.js";
 export async function loadGraphSource(searchId, runAction) {
   const view = await getJson(getGraphPath(searchId, "view"));
   const getPath = (resource) => getGraphPath(view.publication.search_id, resource);
-  const names = view.nodes.map(({ name }) => name);
   return {
     view,
     searchId: view.publication.search_id,
     getDossier: async (x, y) =>
       parseHtml(await getText(getPath("panel.html"), { x, y })).querySelector("article"),
-    createEffectForm: (pair) => new EffectForm(view.publication.search_id, pair, names).element,
+    createEffectForm: (pair) => new EffectForm(view.publication.search_id, pair, view.nodes).element,
     getStability: () => getJson(getPath("stability")),
     downloadDossier: (x, y) =>
       runAction(downloadFile(getPath("dossier.html"), `dossier-${x}-${y}.html`, { x, y })),

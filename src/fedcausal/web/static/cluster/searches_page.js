@@ -49,6 +49,8 @@ export class SearchesPage {
     Object.assign(this, {
       searchList,
       openGraph,
+      // Null until the app has read it.
+      identity: null,
       form: null,
       isFormLoading: false,
       officialSettings: undefined,
@@ -141,9 +143,15 @@ export class SearchesPage {
     this.refresh();
   }
 
+  /** The list does not say who set a schedule, so any analyst is offered its searches. */
+  mayCancel({ submitted_by: submitter }) {
+    const { name, role } = this.identity ?? {};
+    return role === "admin" || (role === "analyst" && (submitter === name || submitter.startsWith("schedule:")));
+  }
+
   createAction(search) {
     const attributes = { "data-key": search.search_id };
-    if (isActive(search))
+    if (isActive(search) && this.mayCancel(search))
       return createButton("Cancel", () => this.cancelSearch(search), "button", attributes);
     const onclick = () => this.openGraph(search.search_id);
     return search.state === "published" && createButton("View graph", onclick, "button", attributes);

@@ -15,11 +15,11 @@ export class VariablesPage {
   show(source) {
     if (source !== this.source) {
       Object.assign(this, { source, content: createElement("div") });
-      const discreteNames = source.view.nodes.filter(({ type }) => type !== "continuous").map(({ name }) => name);
+      const groupNames = source.view.nodes.filter((node) => node.can_define_groups).map(({ name }) => name);
       const groupings = [
         ["All records", {}],
         ["Site", { by_site: true }],
-        ...discreteNames.map((name) => [name, { by: name }]),
+        ...groupNames.map((name) => [name, { by: name }]),
       ];
       const options = groupings.map(([label], index) => [String(index), label]);
       const onchange = (event) => this.loadTable(groupings[event.target.value][1]);

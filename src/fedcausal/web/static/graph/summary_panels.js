@@ -107,7 +107,7 @@ export function createVariablePanel(view, name, select) {
   return [
     createElement("h2", {}, createName(name)),
     createParagraph(
-      `This variable is ${node.type}, and held by ${node.site_count} of ${view.sites.length} sites. ` +
+      `This variable has the type ${node.declared_type}, and is held by ${node.site_count} of ${view.sites.length} sites. ` +
         describeColumns(edges),
       "muted",
     ),
