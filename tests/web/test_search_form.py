@@ -104,12 +104,21 @@ def check_cancellations(app):
     page = app.page
     with Client(app.cluster.read_credential("admin")) as admin:
         admin.submit_search(search_id="foreign", kind="exploratory")
-        cancel_search(app, "foreign")
+        app.client.submit_search(search_id="own", kind="exploratory")
+        expect(app.find_search_row("own").get_by_role("button", name="Cancel")).to_be_visible()
+        assert app.find_search_row("foreign").count() == 1
+        assert app.find_search_row("foreign").get_by_role("button").count() == 0
+        # The cluster refuses this request, as it does for another analyst's scheduled search.
+        page.route(
+            "**/own/cancel",
+            lambda route: route.continue_(url=route.request.url.replace("/own/", "/foreign/")),
+            times=1,
+        )
+        cancel_search(app, "own")
         expect(page.get_by_role("alert")).to_contain_text("was not cancelled")
         admin.cancel_search("foreign")
     expect(app.find_search_row("foreign")).to_contain_text("Cancelled by admin")
 
-    app.client.submit_search(search_id="own", kind="exploratory")
     cancel_search(app, "own")
     expect(app.find_search_row("own")).to_contain_text("Cancelled by analyst")
 
