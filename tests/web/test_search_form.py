@@ -150,7 +150,16 @@ def test_one_click_submits_names_that_were_just_pasted(tmp_path):
         app.open_tab("searches")
         app.page.set_viewport_size({"width": 390, "height": 2400})
         names = app.client.run_search().document.variables[1:]
+        # The publication changes the header and the form, which must not coincide with the click.
+        expect(app.page.get_by_role("button", name="Evidence")).to_be_visible()
+        expect(app.page.get_by_label("Kind")).to_have_value("exploratory")
+        expect(app.page.locator("form")).to_contain_text("was filled from the official settings")
+        app.page.get_by_label("Kind").select_option("official")
+        expect(app.page.locator("form")).to_contain_text("It costs nothing")
         app.page.get_by_label("Add variables").fill(", ".join(names))
-        app.page.get_by_role("button", name="Submit search").click(delay=50)
+        app.page.get_by_role("button", name="Submit search").hover()
+        app.page.mouse.down()
+        expect(app.page.locator("form")).to_contain_text("differs from the official settings in variables")
+        app.page.mouse.up()
         expect(app.page.locator("form")).to_contain_text("is submitted")
         assert {search.settings.variables for search in app.client.list_searches()} == {None, names}

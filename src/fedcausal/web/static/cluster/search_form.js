@@ -109,8 +109,9 @@ export class SearchForm {
       ),
       createElement("datalist", { id: DICTIONARY_LIST_ID }, options),
       this.changeField,
-      this.estimate,
       createElement("div", { class: "submit-row" }, submit, this.message),
+      // Above the button, a new estimate would move it between the press and the release of a click.
+      this.estimate,
     );
   }
 
