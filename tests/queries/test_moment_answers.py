@@ -87,6 +87,20 @@ def test_gram_equals_integer_arithmetic_with_large_features(bound, feature_count
     np.testing.assert_array_equal(pair_counts, (is_observed @ is_observed.T)[np.tril_indices(2)])
 
 
+def test_pair_counts_are_exact_with_few_and_with_many_missing_values():
+    rng, missing_shares = np.random.default_rng(3), [0.001, 0.3, 0.0, 0.0005, 0.3, 0.001]
+    is_missing = rng.random(20_001) < np.array(missing_shares)[:, None]
+    is_missing[[0, 3, 5], -1] = True
+    codes = {f"x{index}": np.uint8(MISSING_CODE) * flags for index, flags in enumerate(is_missing)}
+    maps = [FeatureMap(None, np.ones((1, 256), np.int16), np.arange(1))] * len(codes)
+    reader = FeatureReader(MemoryTable(codes), [declare_discrete(name, 3) for name in codes], maps)
+
+    _, pair_counts = reader.compute_sums(NormBound(10**9, 10**9), thread_count=1)
+
+    is_observed = 1 - is_missing
+    np.testing.assert_array_equal(pair_counts, (is_observed @ is_observed.T)[np.tril_indices(len(codes))])
+
+
 @pytest.mark.parametrize("dense_count", [0, 2])
 def test_gram_of_mostly_missing_panels_equals_integer_arithmetic(dense_count):
     rng = np.random.default_rng(9)

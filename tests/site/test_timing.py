@@ -16,10 +16,10 @@ from fedcausal.queries.family.kind import FamilyKind
 from fedcausal.queries.moment.kind import MomentKind
 from fedcausal.queries.profile.kind import ProfileKind
 from fedcausal.site.publication import computation
-from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
+from fedcausal.site.publication.timing import ActivityMonitor, draw_delay, draw_widening_delay
 from fedcausal.site.storage.answer_store import AnswerStore
 from testbed.coordinator_cluster import wait_until
-from tests.support.site_harness import FIT_QUERIES, PLAN_QUERIES, SCREENING_QUERIES
+from tests.support.site_harness import DICTIONARY, FIT_QUERIES, PLAN_QUERIES, SCREENING_QUERIES
 
 COUNT_DEVIATION = 33
 SECONDS_PER_RECORD = 1e-5
@@ -97,6 +97,16 @@ def test_delay_of_the_summaries_covers_an_unusual_record(network, coordinator, m
     network.create_site().start()
     coordinator.request_answers(SCREENING_QUERIES)
     assert max(durations) == pytest.approx(1000, abs=1)
+
+
+def test_delay_of_the_summaries_covers_a_record_that_slows_its_block(network, coordinator, monkeypatch):
+    """A record that lacks 250 flags adds up to 15 ms to a full block: see journal/answer-timing.md."""
+    generator, calls = random.Random(0), []
+    assert np.std([draw_widening_delay(250, 65_536, 1, generator) for _ in range(1000)]) > 10 * 0.015
+    monkeypatch.setattr(computation, "draw_widening_delay", lambda *values: calls.append(values) or 0.0)
+    network.create_site().start()
+    count = decode_arrays(coordinator.request_answers([*SCREENING_QUERIES, *PLAN_QUERIES])[CountQuery()])
+    assert calls == [(len(DICTIONARY.names), count["record_count"][0], 1)]
 
 
 def test_summaries_are_computed_ahead_and_charged_on_release(network, coordinator, monkeypatch):

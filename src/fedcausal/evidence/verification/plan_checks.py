@@ -3,7 +3,8 @@
 import threading
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
-from itertools import chain
+
+from msgspec.structs import replace
 
 from fedcausal.discovery.planning import derive_plan_round
 from fedcausal.evidence.bundle.stored_answers import CheckedAnswers
@@ -56,26 +57,34 @@ def start_plan_check(
     problems += [
         f"plan round {digest} is not in the roster" for digest in sorted(contents.keys() - expected_digests)
     ]
-    derivations = [] if problems else [item for item in iterate_derivations(roster) if item[1].is_derivable]
+    derivations = [] if problems else list(iterate_derivations(roster))
 
-    def list_problems(derivation: tuple[Roster, PlanRound]) -> list[str]:
+    def is_derived_again(derivation: tuple[Roster, PlanRound]) -> bool:
         sources, plan_round = derivation
         source = CheckedAnswers(bodies, sources, contents)
         cache.load_engine(sources, source).pool.restart_threads()
-        content = derive_plan_round(sources, source, cache=cache)
-        if extend_plan(sources, content).rounds[-1] == plan_round:
-            return []
-        return [f"plan round {plan_round.content_digest} does not follow from the answers of its sources"]
+        derived = extend_plan(sources, derive_plan_round(sources, source, cache=cache)).rounds[-1]
+        return replace(derived, test_code_version=plan_round.test_code_version) == plan_round
 
-    contributors = format_count(len(roster.list_plan_contributors()), "site")
-    summary = (
-        f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of "
-        f"{contributors}, are identical"
-    )
-    earlier_rounds = [item for item in roster.plan_rounds.values() if not item.is_derivable]
-    if earlier_rounds:
-        summary = describe_plan_release(earlier_rounds[0])
-    with ForkedMap(list_problems, derivations, process_count) as deriving:
-        yield lambda: build_check(
-            "plan", summary, [*problems, *chain(*deriving.collect_results())], is_partial=bool(earlier_rounds)
+    def collect_check() -> Check:
+        """A round of an earlier release is unchecked, but not wrong, if this release derives another one."""
+        results = zip(derivations, deriving.collect_results(), strict=True)
+        differing = [plan_round for (_, plan_round), is_equal in results if not is_equal]
+        all_problems = problems + [
+            f"plan round {item.content_digest} does not follow from the answers of its sources"
+            for item in differing
+            if item.is_derivable
+        ]
+        if earlier_rounds := [item for item in differing if not item.is_derivable]:
+            return build_check(
+                "plan", describe_plan_release(earlier_rounds[0]), all_problems, is_partial=True
+            )
+        contributors = format_count(len(roster.list_plan_contributors()), "site")
+        summary = (
+            f"{format_count(len(roster.plan_rounds), 'round')}, derived again from the answers of "
+            f"{contributors}, are identical"
         )
+        return build_check("plan", summary, all_problems)
+
+    with ForkedMap(is_derived_again, derivations, process_count) as deriving:
+        yield collect_check

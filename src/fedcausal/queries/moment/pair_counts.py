@@ -6,6 +6,10 @@ from numpy.typing import NDArray
 from fedcausal.numerics.compilation import compile_kernel, compile_subroutine, count_bits
 from fedcausal.queries.sparse_codes import SparseCodes
 
+# Reading a word by its index takes about as long as this many consecutive ones. With the cheaper of the two,
+# one record that lacks many variables adds little to the time.
+_SPARSE_WORD_COST = 8
+
 
 @compile_kernel
 def count_pairs(
@@ -14,12 +18,22 @@ def count_pairs(
     """Add to the packed triangle `counts` the number of records that have both variables."""
     bits = np.empty((len(missing_codes), -(-row_count // 64)), np.uint64)
     missing_counts = np.zeros(len(missing_codes), np.int64)
+    indices = np.empty(bits.shape[1], np.int64)
     for a in range(len(missing_codes)):
         words = bits[a]
         _find_rows(sparse, a, missing_codes[a], row_count, words)
         missing_counts[a] = _count_common_bits(words, words)
+        is_sparse, index_count = _SPARSE_WORD_COST * missing_counts[a] < len(words), 0
+        for index in range(len(words) * is_sparse):
+            indices[index_count] = index
+            index_count += words[index] != 0
         for b in range(a + 1):
-            common = _count_common_bits(words, bits[b]) if missing_counts[a] and missing_counts[b] else 0
+            common = 0
+            if is_sparse:
+                for position in range(index_count):
+                    common += count_bits(words[indices[position]] & bits[b, indices[position]])
+            elif missing_counts[b]:
+                common = _count_common_bits(words, bits[b])
             counts[a * (a + 1) // 2 + b] += row_count - missing_counts[a] - missing_counts[b] + common
 
 

@@ -18,7 +18,7 @@ from fedcausal.queries.selection import Samples
 from fedcausal.site.publication.answering import ApprovedTable, CohortAnswerer, create_keyed_factory
 from fedcausal.site.publication.authorization import Authority, RefusalError
 from fedcausal.site.publication.offer import describe_cohort
-from fedcausal.site.publication.timing import ActivityMonitor, draw_delay
+from fedcausal.site.publication.timing import ActivityMonitor, draw_delay, draw_widening_delay
 from fedcausal.site.storage.answer_store import AnswerStore
 from fedcausal.site.storage.cohort_files import open_sealed_cohort
 from fedcausal.site.storage.directory import SiteDirectory
@@ -159,6 +159,10 @@ class AnswerComputer:
                 get_query_kind(item).bound_extra_duration(item) for item in bodies
             )
             self._wait_after_pass(answerer, started_at, record_count, deviation)
+            if not bodies.keys().isdisjoint(SUMMARY_QUERIES.values()):
+                cohort = answerer.cohort
+                variable_count, pass_number = len(cohort.variable_names), self._pass_counts[cohort.cohort_id]
+                self._activity.wait_as_active(draw_widening_delay(variable_count, record_count, pass_number))
         return computed | bodies
 
     def _wait_after_pass(

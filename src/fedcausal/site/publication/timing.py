@@ -9,6 +9,7 @@ import random
 import threading
 import time
 
+from fedcausal.ingest.table import BLOCK_ROW_COUNT
 from fedcausal.site.publication.authorization import RefusalError
 
 # The delay of a cohort's pass number k has k times this many deviations of the count. All its passes together
@@ -18,6 +19,10 @@ _DEVIATION_RATIO = 4
 _MEAN_DELAY = 3
 # The largest valid query has 4 million sums. A pass that took longer than this for each record was compiling.
 _MAX_RECORD_DURATION = 0.004
+# In seconds for each value of a block: twice what the summaries lose if one record widens its stored columns.
+_WIDENING_DURATION = 2e-9
+# That happens once in a block, so it shows no count, and needs only a delay that hides one record.
+_WIDENING_DEVIATION_RATIO = 6
 # Progress is reported for this many seconds after the last activity, so polls do not count a pass's blocks.
 _PROGRESS_DURATION = 2.0
 
@@ -35,6 +40,14 @@ def draw_delay(
     record_duration = min(duration / noisy_record_count, _MAX_RECORD_DURATION)
     deviation = _DEVIATION_RATIO * pass_number * count_deviation * record_duration
     return max(generator.gauss(_MEAN_DELAY, 1), 0.0) * deviation
+
+
+def draw_widening_delay(
+    variable_count: int, noisy_record_count: int, pass_number: int, generator: random.Random = _SYSTEM_RANDOM
+) -> float:
+    """Return the further seconds to wait after the summaries, because one record can slow its whole block."""
+    duration = _WIDENING_DURATION * variable_count * min(noisy_record_count, BLOCK_ROW_COUNT)
+    return max(generator.gauss(_MEAN_DELAY, 1), 0.0) * _WIDENING_DEVIATION_RATIO * pass_number * duration
 
 
 class ActivityMonitor:
