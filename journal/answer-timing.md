@@ -44,6 +44,13 @@ So the time for one record is limited to 4 ms, which allows a nanosecond for eac
 No attack was run against real times. With several threads, one record can add more than the average to the slowest thread. k starts again with the service, and a coordinator can stop the service
 with an invalid ledger. The load of a pass can slow the site's polls.
 
+## A record that slows its block
+
 One record can slow its whole block. With 250 complete flags and 65,536 records, a record that lacks every flag widens their chunks from 1 bit to 2, and makes the pair counts intersect every pair.
 It added 3 ms to the summaries' passes at b117a665, and 15 ms since they read the [stored form](stored-form.md). These are medians of 120 paired runs in one process; without that record each query differed by at most 0.3 ms.
 The delay allows 0.1 ms for one record. By calculation its deviation is about 12 ms, against under 1 ms before that allowance.
+
+Hiding that like a count would need a deviation of 1.8 s. But the effect does not grow with further records, so it shows no count, and the summaries get a second delay that hides one record.
+Its deviation is 6 times a bound of 2 ns for each value of a block: 0.2 s in this case, with a mean of 0.6 s. The record's 15 ms then cost a rho of about 0.003, beside the export's 0.125.
+
+The pair counts also visit only the words that have a missing value, if those are few. On a loaded machine, that took the record's effect from 36 ms to 29 ms of CPU time, and it removes the part that grows with the square of the variables.

@@ -107,15 +107,12 @@ The study `seasons` has 400,000 records, four owners and 20 weakly seasonal diag
 
 ## What it does not cover
 
-- **A hidden tie of a continuous variable** in a small cohort (`isolated_value_of_a_small_cohort_stays_within_the_floor`). The same rule would assume a tie in every such variable, and scale all their features. That was not built.
-- **A family that moves one sum in two ways** (`constant_response_and_an_intercept_together_keep_the_floor`). It is a gap in the sum of loads, and has no copies.
 - **The marginals** repeat a missing count once for each variable. By the finder's calculation, two nested subgroups of 30 variables give the level between them to about 11 records from that round alone. No noisy count precedes it, so only the dictionary could bound it.
 - **An undeclared selector of several levels at once.** Its cell with another variable can have twice the moments' share, however many masks there are. So can an undeclared selector that noise excludes, in part: each mask is dropped with a probability under 2.3%.
 - **Known rules between masks with different counts,** such as undeclared nesting, and the last row of the table above.
 
-## Collapsed quartiles
+## The review
 
-`small_site_quartiles_collapse.py` needs a change of the marginals too. The patch has none, because the cause is not mainly the one first named, a first grid on a single or empty logarithmic bin.
-With 40 variables and 1,150 records, 42 of 445 released marginals had under a tenth of their true width. In 31 of those, the significant bins held over half of the records, so a rule on that share would miss most.
-In 6 of 7 traced cases, a noisy quantile widened the grid until one cell was significant, and the last step of `add_cells` took that cell for a tied value. The share was 22 of 479 at 1,500 records, 5 of 480 at 2,000, 1 at 3,000 and 0 at 5,000.
-Declaring fewer ties would weaken the floor, which relies on them. The answer should instead state the width of the last grid's cell at the median, as the quantiles' resolution.
+The weights, the groups and the bound on a selector held on reading. One fault was found: the passes now read packed blocks, which bypassed the patch's removal of a follow-up time outside its subgroup.
+
+On real processes, the root mean square errors of the finder's six estimates were 38.9, 36.6 with `--subgroups` and 24.6 with `--control`. [The other changes of version 5](answer-versions.md) have their own entry.

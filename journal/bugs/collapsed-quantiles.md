@@ -11,6 +11,6 @@ Of 1,772 simulated marginals of sites with 1,000 to 7,000 records, 184 had a cen
 
 **Cost.** A real tie at such a site, as at a detection limit, is left out too.
 
-**Open.** The site still releases the collapsed quantiles, and builds its features from them. False tails at other small sites widen a mean's stated noise. Both need a change of the answers.
+**Since answer version 5,** the site releases no collapsed quantiles, so none enters a test or an effect. It suppresses a variable that no grid resolves: [the journal](../answer-versions.md#collapsed-quantiles) has the numbers. The rule above remains for earlier answers.
 
-**Test.** `tests/accuracy/test_small_sites.py`, in which `test_site_releases_no_collapsed_quantiles` is an expected failure.
+**Test.** `tests/accuracy/test_small_sites.py`.
