@@ -86,3 +86,13 @@ by a challenge, an undefined test or a bound, and one pair counts in three night
 
 An independent review, by a model, found `checker/plan_histories.py` too lax. `find_violations` pools the kinds of wrong claim, so it passes 12 false edges against 0, and two of 20 histories without a confirmed edge.
 It samples no night between a retraction and its correction, and no site with a wrong export withdraws. It needs a limit for each kind and a floor for each history. With those, the recorded run's 16 separated clear edges against 8 may fail.
+
+The oracle now limits each kind and their sum, with the error of independent histories. Each history needs 80% of the confirmed edges, and may have one more false edge for each sampled night at most.
+Even seeds start with a wrong export at the largest site, which is replaced, retracted or withdrawn, and sample the next night. The floor of 80% was set before the run. Seeds 201 to 220 of `held_out` pass:
+
+| | True `adjacent` edges | False `adjacent` edges | Clear edges `separated` | Wrong marks | `unresolved` pairs |
+|---|---|---|---|---|---|
+| Histories | 7,349 | 1 | 28 | 1 | 2,877 |
+| New plans | 7,779 | 2 | 23 | 2 | 2,256 |
+
+The lowest history has 83% of the confirmed edges, after the retraction of a wrong export. The stricter oracle was not run on earlier releases.

@@ -313,6 +313,27 @@ def test_plan_is_renewed_however_the_refreshes_are_spread(groups):
         assert len(roster.earlier_plans) < len(collect_query_ids(roster))
 
 
+def test_two_sites_that_refresh_on_different_nights_share_a_new_plan_in_each_period():
+    consortium = FakeConsortium("ab")
+    plan = consortium.collect_roster().plan
+    for year in (2028, 2029, 2030):
+        for day, name in enumerate("ab", 20):
+            consortium.refresh_sites(name, date(year, 1, day))
+            roster = consortium.collect_roster()
+        assert roster.plan != plan and len(collect_query_ids(roster)) == 1
+        plan = roster.plan
+
+
+def test_refresh_of_a_later_period_gets_its_own_plan():
+    consortium = FakeConsortium("ab")
+    consortium.collect_roster()
+    consortium.refresh_sites("a", date(2028, 1, 20))
+    plan = consortium.collect_roster().plan
+    consortium.refresh_sites("b", date(2029, 1, 20))
+
+    assert consortium.collect_roster().plan != plan
+
+
 def test_correction_of_a_retracted_export_gets_a_new_plan(consortium):
     first, charges = consortium.collect_roster(), consortium.list_charges("bcde")
     consortium.sites["a"].exports.clear()

@@ -28,6 +28,8 @@ from fedcausal.protocol.settings import SearchSettings
 
 # For at most this many days of an epoch, refreshed exports wait for the others, to share their new plan.
 PLANNING_DAY_COUNT = 14
+# A follow-up round from the answers of this share of the records serves a later export of the period too.
+_MIN_RENEWAL_SHARE = 0.25
 
 # The count has its own batch: the quorum needs it also from a site that fails during its long pass.
 _SUMMARY_BATCHES = ((COUNT_QUERY_ID,), tuple(key for key in SUMMARY_QUERIES if key != COUNT_QUERY_ID))
@@ -252,12 +254,42 @@ class _Collection:
         if self._has_retracted_source():
             return True
         counts = {name: self._sites[name].offer.noisy_record_count or 1 for name in exports}
+        if self._is_renewed_for_period(exports, counts):
+            return False
         new_counts = [
             counts[name]
             for name, export in exports.items()
             if (name, export.first_cohort_id) not in self._source_ids
         ]
         return 2 * len(new_counts) >= len(counts) or 2 * sum(new_counts) >= sum(counts.values())
+
+    def _is_renewed_for_period(self, exports: Mapping[str, OfferedExport], counts: Mapping[str, int]) -> bool:
+        """Return whether the only unplanned export follows refreshes of its period that renewed the plan.
+
+        No other cohort would answer a further plan, so two sites would never share one again.
+        """
+        plan_ids = {item.query_id for item in (self._current_plan.rounds if self._current_plan else ())}
+
+        def has_answered(name: str, export: OfferedExport) -> bool:
+            charged_ids = self._sites[name].charged_query_ids
+            return charged_ids.get((export.first_cohort_id, PLAN_ROUNDS[0])) in plan_ids
+
+        unplanned = [name for name, export in exports.items() if self._is_unplanned(name, export)]
+        if len(unplanned) != 1:
+            return False
+        offer = self._sites[unplanned[0]].offer
+        if not (offer.previous_export and offer.refresh_epoch) or has_answered(
+            unplanned[0], offer.previous_export
+        ):
+            return False
+        renewed_count = sum(
+            counts[name]
+            for name, export in exports.items()
+            if (name, export.first_cohort_id) in self._source_ids
+            and has_answered(name, export)
+            and (self._sites[name].offer.refresh_epoch or 0) >= offer.refresh_epoch
+        )
+        return renewed_count >= _MIN_RENEWAL_SHARE * sum(counts.values())
 
     def _has_retracted_source(self) -> bool:
         return any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids)
