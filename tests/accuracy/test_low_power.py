@@ -179,3 +179,15 @@ def test_edge_passes_no_independent_challenge_with_a_negligible_effect(effect, e
     challenge = Record(Key(0, 1, frozenset(), 0), Verdict.INDEPENDENT, effect, effect / 5, 0, effect / 2.5)
 
     assert evidence._shows_dependence(challenge) == expected
+
+
+@pytest.mark.parametrize("slopes", [(0.02,) * 4, (0.15, -0.15) * 2], ids=["weak", "opposite_signs"])
+def test_effect_that_the_pooled_matrix_misses_is_adjacent_if_the_moments_fit(slopes):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        x = add_noise(rng, 0.5 * z)
+        return {"x": x, "y": add_noise(rng, 0.5 * z + slopes[site_index] * x), "z": z}
+
+    case = Case(generate_columns, "z>x z>y x>y")
+    row_count = 150_000 if slopes[0] < 0.1 else 20_000
+    assert find_errors(case, search_case(case, (row_count,) * 4).graph) == {}

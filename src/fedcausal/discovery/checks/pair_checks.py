@@ -68,7 +68,12 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             is_weak = max(test.net_z, moment_test.net_z) < _OVERRULING_Z
             # With enough records, a slightly wrong set gives a small effect any z-score.
             small_effect = parameters.EXCUSED_SHARE * evidence.summary.notable_effects[x, y]
-            is_weak |= abs(test.effect) < min(small_effect, _OVERRULING_Z * test.lack_of_fit)
+            # A family's lack of fit is never 0, and its effect is the mean of the sites' signed effects.
+            is_weak |= all(
+                abs(item.effect) < min(small_effect, _OVERRULING_Z * item.lack_of_fit)
+                for item in (test, moment_test)
+                if item.verdict == Verdict.DEPENDENT
+            )
             is_excluded = (
                 share < parameters.MIN_LINK_SHARE
                 and moment_test.verdict == Verdict.INDEPENDENT
