@@ -67,7 +67,7 @@ def remove_refuted_rivals(
             similarity = min(measure_correlation_norm(summary, x, rival, parents, edge.positions[0]), 1.0)
             remaining_effect = (abs(edge.effect) - edge.lack_of_fit) * math.sqrt(1 - similarity**2)
             bound = abs(test.effect) + scale * (test.upper - abs(test.effect))
-            if summary.main_inputs.get(rival) == x or summary.main_inputs.get(x) == rival:
+            if is_derived or summary.main_inputs.get(x) == rival:
                 bound *= parameters.WRONG_SET_FACTOR
             if bound * similarity < parameters.MAX_RIVAL_SHARE * remaining_effect:
                 refuted.add(rival)
