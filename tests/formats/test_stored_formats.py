@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedcausal.client import Client
 from fedcausal.effects.fit_messages import EffectRequest, FitRequest
-from fedcausal.evidence.bundle.archive import BundleReader
+from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, BundleReader
 from fedcausal.evidence.bundle.stored_answers import load_inspector
 from fedcausal.evidence.explanation.explainer import PairExplainer
 from fedcausal.evidence.local_graph import LocalGraph
@@ -78,13 +78,20 @@ def check_new_graph_is_verified(client, cluster, directory, release):
     if release not in EARLIER_COMMITS or not LocalGraph(directory / "results").roster.plan:
         assert report.outcome == "verified", unchecked
         return
-    # The sites have paid for the earlier release's plan, and fit, so both stay. Only it can derive them.
-    expected_names = ["plan", "fits"] if release in RELEASES_WITH_EXPLANATIONS else ["plan"]
-    assert report.outcome == "incomplete" and list(unchecked) == expected_names, unchecked
-    assert f"commit {EARLIER_COMMITS[release]}" in unchecked["plan"].summary
-    options = ["--roster-from", directory / "new.zip", "--seed", SEED, "--no-report"]
-    run_fedcausal("reference", directory / "study", "-o", directory / "reference", *options)
-    assert read_graph(directory / "reference") == LocalGraph(directory / "new.zip").document
+    # The sites have paid for the earlier release's plan, and fit, so both stay. This release may derive
+    # another plan. It has recomputed all else, from the answers that the earlier release gave.
+    assert report.outcome == ("incomplete" if unchecked else "verified")
+    if plan_check := unchecked.pop("plan", None):
+        assert f"commit {EARLIER_COMMITS[release]}" in plan_check.summary
+    assert list(unchecked) == ["fits"] * (release in RELEASES_WITH_EXPLANATIONS), unchecked
+    earlier, current = map(read_answers, (directory / "results/evidence.zip", directory / "new.zip"))
+    assert current and current.items() <= earlier.items()
+
+
+def read_answers(path):
+    with BundleReader(path) as bundle:
+        names = bundle.list_members(ANSWER_PREFIX)
+        return {answer.key: answer.body for name in names for answer in bundle.read_answers(name)}
 
 
 def check_new_fit_is_not_in_earlier_bundle(client, directory):
@@ -157,9 +164,9 @@ def test_answers_tests_and_graph_change_only_with_a_code_version(tmp_path):
     assert read_graph(tmp_path / "again") == graph
 
 
-def test_answers_of_version_4_keep_their_bytes(tmp_path):
+def test_answers_of_version_5_keep_their_bytes(tmp_path):
     """Until ANSWER_CODE_VERSION rises, a site must recompute what it has paid for."""
-    extract_fixture("0.8.0", tmp_path)
+    extract_fixture("0.12.0", tmp_path)
     study = open_study(tmp_path / "study")
     sites = PooledSites(study.dictionary, open_tables(study), SEED)
     with BundleReader(tmp_path / "results" / "evidence.zip") as bundle:
