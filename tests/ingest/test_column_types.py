@@ -2,6 +2,7 @@
 
 from datetime import date
 from decimal import Decimal
+from uuid import UUID
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +17,7 @@ from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import InputError
 from testbed.databases import execute_statements
 
+UUIDS = [str(UUID(int=number)) for number in (0, 2**128 - 1)]
 # By SQL type: the variable's type, and its extreme values.
 VALUES = {
     "SMALLINT": ("continuous", [-(2**15), 2**15 - 1, 0]),
@@ -30,11 +32,17 @@ VALUES = {
     "TEXT": ("continuous", ["1,5", "-2,25"]),
     "DATE": ("date", [date(1, 1, 1), date(9999, 12, 31), date(1969, 12, 31)]),
     "TIMESTAMP": ("date", [date(1900, 1, 1), date(2200, 12, 31)]),
+    "TIMESTAMPTZ": ("date", [date(1969, 12, 31), date(2024, 7, 1), date(2200, 7, 1)]),
+    "CHAR(8)": ("continuous", ["1,5", "-2,25"]),
+    "BYTEA": ("continuous", ["1,5", "-2,25"]),
+    "JSON": ("continuous", ["15", "-2"]),
+    "UUID": (f"categorical,{'|'.join(UUIDS)}", UUIDS),
+    "grade": ("ordinal,I|II", ["I", "II"]),
 }
 
 
 def read_column(directory, variable_type, open_records, mapping=""):
-    (directory / "variables.csv").write_text(f"name,type\nx,{variable_type}\n")
+    (directory / "variables.csv").write_text(f"name,type,levels\nx,{variable_type}\n")
     (directory / "x.mapping.toml").write_text(mapping)
     dictionary = read_dictionary(directory / "variables.csv")
     # A record without any value is dropped.
@@ -60,9 +68,8 @@ def test_extreme_values_of_each_type_equal_those_of_a_file(create_database, tmp_
     rows = ", ".join(f"(CAST({literal} AS {sql_type}))" for literal in literals)
     # It applies only to text.
     mapping = 'decimal_mark = ","'
-    actual = read_query(
-        create_database({}), tmp_path, f"SELECT * FROM (VALUES {rows}) AS t(x)", variable_type, mapping
-    )
+    execute_statements(url := create_database({}), "CREATE TYPE grade AS ENUM ('I', 'II')")
+    actual = read_query(url, tmp_path, f"SELECT * FROM (VALUES {rows}) AS t(x)", variable_type, mapping)
     np.testing.assert_array_equal(actual, read_file(tmp_path, [*values, None], variable_type, mapping))
 
 

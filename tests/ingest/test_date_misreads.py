@@ -1,7 +1,7 @@
 """A date is read as the export means it, or the export is refused."""
 
 from contextlib import suppress
-from datetime import date, datetime
+from datetime import UTC, date, datetime
 
 import numpy as np
 import pyarrow as pa
@@ -87,3 +87,11 @@ def test_negative_follow_up_time_is_clipped_only_by_its_own_policy(tmp_path):
         load_table(open_source(path, dictionary))
     write_files(tmp_path, {"site.mapping.toml": 'variables.days.out_of_bounds = "clip"'})
     assert load_table(open_source(path, dictionary)).columns["days"].tolist() == [0, 90]
+
+
+@pytest.mark.parametrize("unit", ["ms", "ns"])
+def test_summer_time_applies_after_2037(tmp_path, unit):
+    times = [datetime(year, month, 1, 22, 30, tzinfo=UTC) for year in (2024, 2038) for month in (1, 7)]
+    days = pa.array([*times, None], pa.timestamp(unit, "Europe/Berlin"))
+    pq.write_table(pa.table({"sbp": [120] * 5, "day": days}), path := tmp_path / "site.parquet")
+    assert read_days(path) == ["2024-01-01", "2024-07-02", "2038-01-01", "2038-07-02", None]

@@ -5,6 +5,7 @@ import re
 from contextlib import suppress
 from datetime import date, datetime
 from functools import lru_cache
+from zoneinfo import ZoneInfo
 
 import numpy as np
 import pyarrow as pa
@@ -39,6 +40,7 @@ _ADJACENT_FIELDS = re.compile(r"(?:%[YymdjHMS]){2,}")
 _FRACTION_FIELDS = re.compile(r"(?:%[Yymdj])+(\.(?:%[Yymdj])+)")
 # In nanoseconds this is the year 2261. In any other unit it is far beyond every real date.
 _MAX_TYPE_FRACTION = 0.999
+_LATE_DAYS = range(parse_day("2037-01-01"), parse_day("9999-01-01"))
 _ADVICE = 'export it as YYYY-MM-DD, or set `date_format` in the mapping file, as in "%d/%m/%Y"'
 
 
@@ -83,7 +85,7 @@ class DateConverter:
                 detail = 'the date is infinite; export it as null, or set out_of_bounds = "missing"'
                 raise InvalidValueError(int(is_infinite.argmax()), "an infinite value", detail)
             days = np.where(is_infinite, np.nan, days)
-        return days
+        return _correct_late_days(array, days)
 
     def _check_precision(self, array: pa.Array, days: Column) -> None:
         """A float32 holds 20260115 as 20260116, which is a date too."""
@@ -137,6 +139,21 @@ class DateConverter:
             if all(_format_fields(parsed, fields) in text for fields in padded_fields):
                 return (parsed.date() - DATE_ORIGIN).days
         raise ValueError(f"does not have the date_format {date_format!r}")
+
+
+def _correct_late_days(array: pa.Array, days: Column) -> Column:
+    """Arrow reads only a time zone's listed transitions, and so applies no summer time after 2037."""
+    is_late = (days >= _LATE_DAYS.start) & (days < _LATE_DAYS.stop)
+    if not ((getattr(array.type, "tz", None) or "")[:1].isalpha() and is_late.any()):
+        return days
+    zone, days = ZoneInfo(array.type.tz), days.copy()
+    seconds = array.filter(is_late).cast(pa.timestamp("s"), safe=False).cast(pa.int64()).to_numpy()
+    distinct, indices = np.unique(seconds, return_inverse=True)
+    local_days = [
+        (datetime.fromtimestamp(item, zone).date() - DATE_ORIGIN).days for item in distinct.tolist()
+    ]
+    days[is_late] = np.take(local_days, indices)
+    return days
 
 
 def _parse_iso_day(text: str) -> int:

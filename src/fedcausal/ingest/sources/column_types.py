@@ -45,7 +45,9 @@ def _choose_conversion(field: pa.Field, time_zone: str | None) -> _Conversion:
     if isinstance(data_type, pa.OpaqueType) and data_type.type_name == "numeric":
         data_type = _choose_decimal_type(int(field.metadata.get(_TYPE_MODIFIER_KEY, -1)))
         return _Conversion(data_type, partial(_parse_numerics, field.name, data_type))
-    if isinstance(data_type, pa.UuidType | pa.JsonType):
+    if isinstance(data_type, pa.UuidType):
+        return _Conversion(pa.string(), _format_uuids)
+    if isinstance(data_type, pa.JsonType):
         data_type = data_type.storage_type
     elif pa.types.is_timestamp(data_type) and data_type.tz and time_zone:
         if not _is_known_time_zone(time_zone):
@@ -56,6 +58,15 @@ def _choose_conversion(field: pa.Field, time_zone: str | None) -> _Conversion:
     if not is_supported or (pa.types.is_integer(data_type) and type_name not in ("", *_INTEGER_NAMES)):
         return _keep_type_name(type_name or getattr(data_type, "type_name", str(data_type)))
     return _Conversion(data_type, lambda array: array.cast(data_type))
+
+
+def _format_uuids(array: pa.ExtensionArray) -> pa.Array:
+    """Return the text that the database shows, so that a UUID can match a level."""
+    values = array.storage.fill_null(bytes(16))
+    content = (values.buffers()[1] or pa.py_buffer(b"")).slice(16 * values.offset, 16 * len(values))
+    digits = np.frombuffer(content.to_pybytes().hex().encode(), np.uint8).reshape(-1, 32)
+    texts = np.ascontiguousarray(np.insert(digits, [8, 12, 16, 20], ord("-"), axis=1)).view("S36").ravel()
+    return pa.array(texts, pa.string(), mask=array.is_null().to_numpy(zero_copy_only=False))
 
 
 def _keep_type_name(type_name: str) -> _Conversion:
