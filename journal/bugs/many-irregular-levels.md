@@ -8,4 +8,6 @@ With a deviation of 0.3 it is 2 to 4 of 16, and with 13 or 30 levels at most 1. 
 **Attempts.** Ten times the weight on those coefficients left 7 of 16. A path through the pooled features, times the number of levels, left 6 of 16: three polynomials are too small a sample of 59 contrasts.
 Without evidence of irregularity, that factor would leave every pair beside an age in years `unresolved`.
 
+The [bound from the last polynomials](steep-common-cause.md), times half the number of levels, has that evidence. With new level effects for each seed, it lowered the false edges from 16 of 16 to 8. Four polynomials are still a small sample.
+
 **Not fixed.** `test_cause_with_60_irregular_levels_gives_no_false_edge` in `tests/accuracy/test_known_errors.py` is an expected failure for an ordinal.

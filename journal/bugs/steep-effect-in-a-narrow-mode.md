@@ -1,6 +1,6 @@
-# An effect that is steep within a mode of infants gives false edges
+# An effect that is steep within a mode of infants gave false edges
 
-Found by an independent test, by a model. It is open.
+Found by an independent test, by a model.
 
 **Symptom.** Four measurements fall steeply in the first year of an age whose records are 3% to 25% infants. Their pairs are `adjacent` given the age, with effects of about 0.02. Of 24 studies with 12 designs, 17 had false edges.
 
@@ -13,6 +13,6 @@ Found by an independent test, by a model. It is open.
 | Two linear splines within the mode, as the last terms of the age | 13 of 24 | The grid does not resolve them |
 | A lack of fit of 2 to 10 times the path through the age's curves | 9 of 36 | It left true edges of 0.10 and 0.15 between two curved effects `unresolved`. It missed some modes, and took the tied values of counts for modes |
 
-A fix needs a grid that follows the quantiles, which changes the sites' answers.
+**Fix.** The [bound from the last polynomials](steep-common-cause.md) needs no mode. The test's pairs are `unresolved` in 16 of 16 seeds; the other 11 designs were not run again. Separating them needs a grid that follows the quantiles.
 
-**Test.** `test_effect_that_is_steep_within_a_mode_of_infants_gives_no_false_edge` is an expected failure.
+**Test.** `test_effect_that_is_steep_within_a_mode_of_infants_gives_no_false_edge`.

@@ -11,6 +11,6 @@ There degrees 3 and 4 count. The pair is `unresolved` in 12 settings from 15,000
 
 **Cost.** One of 1,332 clear edges in four clinical studies, together with the other changes of that commit.
 
-**Still open.** With a step of 3 deviations at sites of 10,000 records, the pair is `adjacent` even at equal sites. The order puts z last, and the moment test given z has a bias bound of a third to a half of its bias.
+A larger step at small sites had [another cause](steep-common-cause.md).
 
-**Test.** `test_effects_of_a_threshold_get_no_edge`. `test_effects_of_a_large_step_at_small_sites_get_no_edge` is an expected failure.
+**Test.** `test_effects_of_a_threshold_get_no_edge`.

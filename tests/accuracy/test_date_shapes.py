@@ -130,7 +130,6 @@ def test_season_that_is_within_the_noise_of_every_answer_gives_no_false_edge():
     assert "false" not in find_errors(case, search_case(case, (5000,) * 6).graph)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mode lies within a few cells of the grid")
 def test_effect_that_is_steep_within_a_mode_of_infants_gives_no_false_edge():
     def generate_columns(rng, row_count, site_index):
         adult_ages = rng.normal(60, 16, row_count).clip(18, 105)

@@ -29,13 +29,58 @@ def test_effects_of_a_threshold_get_no_edge(mean_gap, threshold_gap, row_count):
     assert find_errors(case, search_case(case, (row_count,) * 8).graph) == {"unresolved": ["x-y (no edge)"]}
 
 
-@mark_open_bug("the order puts the cause last, and the moment test given it understates its bias")
-def test_effects_of_a_large_step_at_small_sites_get_no_edge():
+def create_curve_case(compute_curve, direct_slope=0):
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        x = add_noise(rng, compute_curve(z))
+        return {"x": x, "y": add_noise(rng, compute_curve(z) + direct_slope * x), "z": 10 + z}
+
+    return Case(generate_columns, "z>x z>y" + " x>y" * bool(direct_slope))
+
+
+@pytest.mark.parametrize(
+    ("compute_curve", "row_count"),
+    [
+        pytest.param(lambda z: 3.0 * (z > 0), 10_000, id="step"),
+        pytest.param(lambda z: 2.0 * (z > 1), 10_000, id="step_in_tail"),
+        pytest.param(lambda z: np.cos(2 * z), 10_000, id="wave"),
+        pytest.param(lambda z: 3.0 * (abs(z) < 0.6), 30_000, id="window"),
+        pytest.param(lambda z: 1.5 * (abs(z) < 0.6), 100_000, id="window_at_large_sites"),
+    ],
+)
+def test_effects_of_a_steep_cause_get_no_false_claim(compute_curve, row_count):
+    case = create_curve_case(compute_curve)
+
+    for seed in range(1, 5):
+        assert find_errors(case, search_case(case, (row_count,) * 8, seed).graph).keys() <= {"unresolved"}
+
+
+@mark_open_bug("sites of 3,000 records release no cubic, and a step has no quadratic")
+def test_effects_of_a_large_step_at_very_small_sites_get_no_edge():
     case = create_step_case(0, 0, step=3)
 
-    errors = find_errors(case, search_case(case, (10_000,) * 8).graph)
+    errors = [find_errors(case, search_case(case, (3000,) * 8, seed).graph) for seed in range(1, 5)]
 
-    check_promise("false" not in errors, str(errors))
+    check_promise(not any("false" in item for item in errors), str(errors))
+
+
+def test_edge_that_passes_on_a_step_is_adjacent():
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        x = add_noise(rng, 2.0 * (z > 0))
+        return {"x": x, "y": add_noise(rng, 0.4 * x), "z": z}
+
+    case = Case(generate_columns, "z>x x>y")
+
+    edges = search_case(case, (30_000,) * 8).graph.edges
+
+    assert {("x", "y"), ("x", "z")} == {(e.source, e.target) for e in edges if e.status == "adjacent"}
+
+
+def test_edge_beside_a_smooth_curve_is_adjacent():
+    case = create_curve_case(lambda z: 0.5 * z * z, direct_slope=0.2)
+
+    assert find_errors(case, search_case(case, (100_000,) * 8).graph) == {}
 
 
 def create_level_case(variable_type, level, holder_sites, effect_sites):

@@ -109,6 +109,25 @@ def test_level_effects_that_differ_between_sites_give_no_edge():
     assert_fork_is_recovered(Case(generate_columns, FORK, {"cause": ("categorical", 12)}), (150_000,) * 6)
 
 
+def test_level_effects_that_differ_between_noisy_sites_give_no_edge():
+    """A family damps such a site's own level effects. Each effect has them with either sign."""
+    signs = np.array([[1, 1, -1], [1, -1, 1], [-1, 1, 1], [1, -1, -1]])
+
+    def generate_columns(rng, row_count, site_index):
+        wards, effects = rng.integers(0, 12, row_count), rng.normal(size=12)
+        effects = 0.5 * (effects - effects.mean()) / effects.std()
+        return {"ward": wards} | {
+            name: add_noise(rng, 2.25 * wards / 12 + sign * effects[wards])
+            for name, sign in zip("abcd", signs[:, site_index], strict=True)
+        }
+
+    case = Case(generate_columns, "ward>a ward>b ward>c ward>d", {"ward": ("categorical", 12)})
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("ward",), tuple("abcd"))))
+
+    for seed in range(1, 31):
+        assert "false" not in find_errors(case, search_case(case, (30_000,) * 3, seed, True, settings).graph)
+
+
 def test_sites_that_lack_a_conditioner_confirm_no_edge_given_it():
     """The cause varies little at the two sites that hold it, so they predict a weak path."""
 
@@ -254,6 +273,51 @@ def test_weak_effect_needs_several_sites_where_slopes_differ(effect_site_count, 
     row_counts = (150_000,) * effect_site_count + (6000,) * (8 - effect_site_count)
 
     assert find_edge(search_case(Case(generate_columns, FORK), row_counts).graph, "x", "y").status == expected
+
+
+def test_weak_effect_given_a_set_that_few_sites_hold_gives_no_edge():
+    """Three of nine sites record `z`, each with a small error."""
+
+    def generate_columns(rng, row_count, site_index):
+        z = rng.normal(size=row_count)
+        columns = {name: add_noise(rng, 0.7 * z) for name in "xy"}
+        columns |= {"z": z + 0.3 * rng.normal(size=row_count)} if site_index < 3 else {}
+        return columns | create_varying_slopes(rng, site_index, row_count)
+
+    case = Case(generate_columns, f"{FORK} z>x z>y")
+    settings = SearchSettings(knowledge=Knowledge(tiers=(("z",), ("x", "y"))))
+
+    assert "false" not in find_errors(case, search_case(case, (150_000,) * 9, settings=settings).graph)
+
+
+def create_seasonal_network(study_seed):
+    """`v0` is a date. Some variables are recorded at few sites, and one has an error at three."""
+    draws = np.random.default_rng(study_seed)
+    causes = [[0] * (2 <= index < 6) + draws.permutation(range(1, index))[:2].tolist() for index in range(9)]
+    slopes = draws.uniform(0.3, 0.7, (9, 9)) * draws.choice([-1, 1], (9, 9))
+    is_held = draws.random((12, 9)) < draws.choice([0.3, 1, 1], 9)
+    is_held[1] = is_held[:, 0] = True
+    error_index = draws.integers(1, 5)
+
+    def generate_columns(rng, row_count, site_index):
+        days = rng.uniform(0, 2000, row_count)
+        values, site_slopes = [np.cos(days / 58.13)], rng.lognormal(0, 0.3, (9, 9)) * slopes
+        for index in range(1, 9):
+            means = sum(site_slopes[item, index] * values[item] for item in causes[index])
+            values.append(means + rng.normal(size=row_count))
+        values[0] = days
+        values[error_index] += 0.6 * (site_index < 3) * rng.normal(size=row_count)
+        return {f"v{index}": item for index, item in enumerate(values) if is_held[site_index, index]}
+
+    edges = " ".join(f"v{item}>v{index}" for index in range(9) for item in causes[index])
+    return Case(generate_columns, edges, dates=("v0",))
+
+
+@pytest.mark.parametrize("study_seed", [28, 160, 209])
+def test_common_neighbour_whose_test_is_biased_by_a_season_gives_no_edge(study_seed):
+    case, row_counts = create_seasonal_network(study_seed), [240_000 // rank for rank in range(1, 13)]
+
+    assert "false" not in find_errors(case, search_case(case, row_counts).graph)
 
 
 def test_set_without_the_mismeasured_mediator_separates_a_pair():

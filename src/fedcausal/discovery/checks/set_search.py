@@ -40,6 +40,7 @@ class Record(NamedTuple):
     error: float
     effect: float
     misfit: float
+    path_misfit: float
     is_negative: int
     component: int
     site_count: int

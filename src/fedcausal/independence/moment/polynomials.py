@@ -1,6 +1,6 @@
 """Pools the correlations of all released polynomials, also of those that no single stratum keeps."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
@@ -25,6 +25,27 @@ from fedcausal.queries.features import MAX_BASIS_SIZE
 # The slots that show a step, in two groups. A smooth effect has little in the second, which noisy sites lack.
 _STEP_SLOTS = (range(2, 4), range(4, MAX_BASIS_SIZE))
 _FIRST_STEP_SLOT, _FIRST_HIGH_SLOT = (slots.start for slots in _STEP_SLOTS)
+
+# A slot counts as released if it has this share of the quadratic's precision. Its noise has up to five times
+# that variance, so that takes about half of the records.
+_MIN_PRECISION_SHARE = 0.1
+
+
+class LastCurves(NamedTuple):
+    """The correlations of a variable's last polynomials: those from degree 5, or else the last two."""
+
+    slots: Indices
+    # Both have the axes (slot, variable).
+    correlations: Floats
+    errors: Floats
+
+    @property
+    def is_credible(self) -> NDArray[np.bool_]:
+        """By variable: one of the polynomials correlates with it."""
+        return np.asarray((np.abs(self.correlations) > CREDIBLE_Z * self.errors).any(axis=0))
+
+    def select_variables(self, variables: Sequence[int]) -> "LastCurves":
+        return LastCurves(self.slots, self.correlations[:, list(variables)], self.errors[:, list(variables)])
 
 
 class PolynomialCells(NamedTuple):
@@ -116,6 +137,18 @@ class PolynomialPool:
         # A confounder needs two effects.
         variables = np.flatnonzero(np.count_nonzero(deviations, axis=1) > 1).tolist()
         return dict(zip(variables, deviations[variables], strict=True))
+
+    def measure_last_curves(self) -> dict[int, LastCurves]:
+        """Return the variables whose last polynomials credibly correlate with two others."""
+        curves, totals = {}, self._precisions[:, 1:MAX_BASIS_SIZE].sum(axis=2)
+        for variable in np.flatnonzero(totals[:, 0]).tolist():
+            slots = 1 + np.flatnonzero(totals[variable] > _MIN_PRECISION_SHARE * totals[variable, 0])
+            slots = slots[-max(np.count_nonzero(slots >= _FIRST_HIGH_SLOT), 2) :]
+            precisions = np.maximum(self._precisions[variable, slots], 1)
+            item = LastCurves(slots, self._sums[variable, slots] / precisions, 1 / np.sqrt(precisions))
+            if item.is_credible.sum() > 1:
+                curves[variable] = item
+        return curves
 
     def _measure_deviations(self, group: int) -> Floats:
         """Return [a, b] from Cochran's Q over a group of _STEP_SLOTS, or 0 where Q is not credible."""
