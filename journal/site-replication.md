@@ -111,6 +111,28 @@ If slopes differ, a cancellation cannot hold at several sites at once. So `site_
 
 It adds a third to the tests of such a study, which is about what the other changes of this round saved. A study with equal slopes does not run it.
 
+## Third round
+
+The answers and plans of seeds 1-80, 201-310, 401-440 and 501-560 were stored. Those 290 studies had 27 false edges of 22,006 (0.12%), and 19 more that the generator does not score.
+
+| Kind | Count | Cause |
+|---|---|---|
+| The deciding test has at most 3 sites, under a third of the pair's | 8 | Its set has rare members, so no site can disagree, while every smaller set leaves a path open. Five have an effect under 4 times their lack of fit |
+| A rare cause is missing from the set | 5 or more | The test given it is inconclusive, because the moments leave a season or a site's ward effects, so no rule called it null |
+
+| Rule, where slopes differ | False edges removed | True edges lost, of 21,978 |
+|---|---|---|
+| At those few sites, an effect that is weak or under 4 times its lack of fit (chosen) | 5 for the second condition | 50 for it |
+| An added common neighbour halves the effect, and leaves under twice the lack of fit (chosen) | 2 | 7 |
+| Odds above 2 given the deciding set and one common neighbour (chosen) | 1 | 9 |
+| Any deciding test at those few sites | 8 | 2,402 |
+| Any effect under 3.5 times its lack of fit | 7 | 159 |
+| Any effect under 0.035 | 5 | 100 |
+| The rule for added neighbours from a ratio of 1.25, up to 3 times the lack of fit | 3 | 122 |
+| A weak effect that most sampled graphs lack | 1 | 0; dropped, since no small study shows it |
+
+The rule for added neighbours would cost 30 of 5,261 edges in the clinical studies, whose slopes are equal, and remove none there.
+
 ## What remains
 
 The false edges of the tuning seeds have four causes. A mismeasured variable is in the true separating set, at most of the sites with power. A cause is recorded at two or three sites. A site's own ward effects or date leave more than the lack of fit. Or the order reverses a variable that few sites hold, which also gives most wrong marks.

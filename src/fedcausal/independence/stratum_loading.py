@@ -17,7 +17,13 @@ from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.queries import MarginalQuery, MomentQuery, ProfileQuery
 from fedcausal.protocol.roster import Roster, RosterCohort
-from fedcausal.queries.marginal.answer import Marginal, decode_marginals
+from fedcausal.queries.marginal.answer import (
+    LOWER_INDEX,
+    MEDIAN_INDEX,
+    UPPER_INDEX,
+    Marginal,
+    decode_marginals,
+)
 from fedcausal.runtime.forked_processes import ForkedMap
 
 # A process converts at least this many variables over all its strata, which takes about 50 ms.
@@ -41,6 +47,8 @@ class LoadedStratum(NamedTuple):
     level_counts: Indices
     # By usable variable with person-time.
     timed_marginals: dict[int, Marginal]
+    # By usable continuous variable of a subgroup: the distance of 0 from its median, in standard deviations.
+    zero_distances: dict[int, float]
 
 
 class StratumCache:
@@ -121,4 +129,14 @@ def _convert_stratum(dictionary: Dictionary, inputs: tuple[RosterCohort, Arrays,
         released_counts,
         level_counts,
         {index: item for index, item in usable.items() if item.time_mean},
+        {
+            index: _measure_zero_distance(item)
+            for index in (dictionary.get_index(subgroup.name) for subgroup in dictionary.subgroups)
+            if (item := usable.get(index)) and not item.variable.is_discrete
+        },
     )
+
+
+def _measure_zero_distance(marginal: Marginal) -> float:
+    lower, median, upper = marginal.quantiles[[LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX]].tolist()
+    return abs(median) / (upper - lower) * 2 if upper > lower and not marginal.zero_count else 0.0

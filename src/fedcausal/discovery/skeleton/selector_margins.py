@@ -13,9 +13,11 @@ from fedcausal.independence.family.verdicts import Pair, Test, TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.protocol.tester import Verdict
 
-# The distance of that value from the subgroup's mean: as a multiple of the distance of level 0 for a binary
-# variable, and in standard deviations for any other.
+# The distance of that value from the subgroup's mean: as a multiple of the distance of 0, and for a variable
+# that is not binary at least this many standard deviations.
 _LEVEL_DISTANCE_RATIO, _EXTREME_DISTANCE = 1.2, 2.0
+# A variable that lies further from 0, such as a height, is no amount that could count as 0.
+_MAX_ZERO_DISTANCE = 8.0
 
 
 class SelectorMargin(NamedTuple):
@@ -52,7 +54,9 @@ def compute_selector_margins(
                 effect = abs(test.effect)
             else:
                 continue
-            distance = _EXTREME_DISTANCE
+            distance, zero_distance = _EXTREME_DISTANCE, summary.zero_distances.get(x, 0.0)
+            if zero_distance < _MAX_ZERO_DISTANCE:
+                distance = max(distance, _LEVEL_DISTANCE_RATIO * zero_distance)
             if summary.is_binary(x):
                 distance = _LEVEL_DISTANCE_RATIO * summary.prevalences[x] / summary.deviations[x]
             # Among the records with y, the subgroup's mean can differ.
