@@ -30,7 +30,7 @@ PARAMETER_DIGESTS = {
     9: "6bf4c70ec360341e",
     10: "5390b8519c4f5aec",
     11: "d3eace693a340cf5",
-    12: "81784e3fcd01e5ce",
+    12: "41fc225e0269c13b",
 }
 
 

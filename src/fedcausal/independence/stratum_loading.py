@@ -130,9 +130,9 @@ def _convert_stratum(dictionary: Dictionary, inputs: tuple[RosterCohort, Arrays,
         level_counts,
         {index: item for index, item in usable.items() if item.time_mean},
         {
-            index: _measure_zero_distance(item)
+            index: _measure_zero_distance(usable[index])
             for index in (dictionary.get_index(subgroup.name) for subgroup in dictionary.subgroups)
-            if (item := usable.get(index)) and not item.variable.is_discrete
+            if index in usable and not usable[index].variable.is_discrete
         },
     )
 

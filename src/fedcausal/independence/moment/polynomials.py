@@ -143,7 +143,7 @@ class PolynomialPool:
         curves, totals = {}, self._precisions[:, 1:MAX_BASIS_SIZE].sum(axis=2)
         for variable in np.flatnonzero(totals[:, 0]).tolist():
             slots = 1 + np.flatnonzero(totals[variable] > _MIN_PRECISION_SHARE * totals[variable, 0])
-            slots = slots[-max(np.count_nonzero(slots >= _FIRST_HIGH_SLOT), 2) :]
+            slots = slots[-max(int(np.count_nonzero(slots >= _FIRST_HIGH_SLOT)), 2) :]
             precisions = np.maximum(self._precisions[variable, slots], 1)
             item = LastCurves(slots, self._sums[variable, slots] / precisions, 1 / np.sqrt(precisions))
             if item.is_credible.sum() > 1:
