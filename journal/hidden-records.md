@@ -35,4 +35,31 @@ The design was checked on seeds 1 to 24, and measured once on seeds 5001 to 5040
 | Missing outcomes | Free | 40 | 0 | 37, 40 | 0.029, 0.034 |
 | Missing exposures | Free | 40 | 0 | 40, 40 | 0.038, 0.039 |
 
-In all, 89.9% and 99.7% of 326 intervals cover. The generator is the one that the design was checked on, and it has no thresholds and no events on day 0.
+In all, 89.9% and 99.7% of 326 intervals cover. The generator is the one that the design was checked on.
+
+## An ordinal exposure
+
+Its suppressed records count as the nearest released level. No answer shows their level or their outcome.
+
+| Option | Result |
+|---|---|
+| Their summed distance times the largest residual, as for an ordinal outcome | Rejected without a run. It ignores that far records also raise the exposure's variance, and gives a margin of about 1 for a slope of 0.5 |
+| Report the trend among the released levels, as a fit does | Rejected. It is narrower, but misses the pooled slope if a far tail levels off |
+| Read their outcome from the curvature at the last released level | Rejected. A saturating effect at that level can cancel it |
+| **The exact change of the slope if all lie on one suppressed level, at either extreme of the outcome** | Chosen. The two bounds differ, so a rare event widens mostly one side |
+
+Two tests had limits on the width that only a linear tail met: with a flat tail the answers are nearly the same, and the pooled slope is half as large.
+
+The benchmark now also has trends, a threshold and events on day 0. These are seeds 6101 to 6140, each with 40 questions. Each pair of figures is 0.11.0, then 0.12.0, whose noise also differs.
+
+| Hidden records | Source | Refused | Cover the pooled estimate | Median margin |
+|---|---|---|---|---|
+| Rare top level of a trend | Free | 0 | 29, 40 | 0.010, 0.024 |
+| The same, adjusted | Free | 11 | 25, 29 | 0.012, 0.026 |
+| Rare far levels of a trend | Free | 0 | 30, 40 | 0.026, 0.099 |
+| Threshold of a confounder | Free | 26 | 13, 14 | 0.036, 0.049 |
+| Threshold of a confounder | Fit | 0 | 37, 40 | 0.072, 0.094 |
+| Events on day 0 | Free | 5 | 35, 35 | 0.033, 0.035 |
+| Events on day 0 | Fit | 10, 0 | 30, 40 | 0.098, 0.050 |
+
+With the earlier questions, 95.3% of 679 and 99.9% of 688 intervals cover. The allowances are worst cases, so the intervals are conservative.
