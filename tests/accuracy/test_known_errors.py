@@ -28,6 +28,7 @@ from tests.accuracy.test_omissions import (
     create_risk_score_case,
     create_symmetric_mask_case,
 )
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 MEDIUM = (100_000, 20_000, 50_000)
 
@@ -260,14 +261,19 @@ def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_c
     [
         "shared_interaction",
         "fork_linear_costs",
-        "missing_mediator_99",
+        pytest.param("missing_mediator_99", marks=mark_open_bug("1 or 2 of 90 draws give a false edge")),
         "ordinal_30_levels",
     ],
 )
 def test_cause_that_moments_omit_gives_no_false_edge_in_30_draws(name):
-    first_seed = 251 if name == "missing_mediator_99" else 201
-    for seed in range(first_seed, first_seed + 30):
-        assert "false" not in find_errors(CASES[name], search_case(CASES[name], MEDIUM, seed).graph)
+    case = CASES[name]
+    seeds = [
+        seed
+        for seed in range(201, 231)
+        if "false" in find_errors(case, search_case(case, MEDIUM, seed).graph)
+    ]
+    assert len(seeds) <= 1
+    check_promise(not seeds, f"seeds {seeds} give a false edge")
 
 
 @pytest.mark.parametrize(

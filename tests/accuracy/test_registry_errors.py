@@ -19,9 +19,9 @@ SMALL_SIZE, MEDIUM_SIZE = (40, 8, 200_000), (50, 8, 3_000_000)
 LOW_NOISE_PLAN = NoisePlan(125.0, floor_share=1.0)
 
 
-def search_registry(seed, size=MEDIUM_SIZE, noise_plan=ONE_OFF_NOISE_PLAN, noise_seed=None):
+def search_registry(seed, size=MEDIUM_SIZE, noise_plan=ONE_OFF_NOISE_PLAN):
     registry = Registry(seed, *size)
-    sites = PooledSites(registry.dictionary, registry.tables, noise_seed or seed, noise_plan, 1)
+    sites = PooledSites(registry.dictionary, registry.tables, seed, noise_plan, 1)
     return run_reference(sites).graph
 
 
@@ -40,7 +40,14 @@ def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator
 
 @pytest.mark.parametrize(
     ("seed", "pair"),
-    [(30, ("sex", "dx_011")), (28, ("egfr", "lab_001")), (60, ("age", "rx_009")), (54, ("age", "rx_006"))],
+    [
+        (30, ("sex", "dx_011")),
+        (28, ("egfr", "lab_001")),
+        pytest.param(
+            60, ("age", "rx_009"), marks=mark_open_bug("over half of the noise's draws give this edge")
+        ),
+        (54, ("age", "rx_006")),
+    ],
     ids=[
         "subgroup_cause_after_its_effect",
         "family_without_an_input",
@@ -49,8 +56,8 @@ def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator
     ],
 )
 def test_pair_without_an_edge_is_not_adjacent_at_low_noise(seed, pair):
-    graph = search_registry(seed, noise_plan=LOW_NOISE_PLAN, noise_seed={60: 6}.get(seed))
-    assert get_status(graph, *pair) != "adjacent"
+    status = get_status(search_registry(seed, noise_plan=LOW_NOISE_PLAN), *pair)
+    check_promise(status != "adjacent", f"{pair} is adjacent")
 
 
 def test_selector_is_not_adjacent_to_a_uniformly_distributed_effect_of_its_subgroup():

@@ -22,6 +22,7 @@ from fedcausal.effects.fit_records import Fit, FitBudget, decode_fit, encode_fit
 from fedcausal.effects.planning import TARGET_WIDTH_RATIO, plan_fits, prepare_fits
 from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.queries.family.answer import decode_family_answer
+from tests.support.seeds import list_failures
 
 CASE = Case(1, outcome_share=0.1, site_count=8, row_count=200_000)
 get_study = cache(generate_study)
@@ -81,13 +82,22 @@ def test_fit_whose_sites_all_refresh_does_not_blame_the_record_count(round_index
 
 
 def test_default_share_is_the_least_that_reaches_the_width():
-    consortium, _ = get_study(replace(CASE, seed=2, outcome_share=0.5))
-    budgets = build_budgets(consortium)
-    [plan] = plan_fits(consortium, [QUESTION], budgets)
-    [cheaper] = plan_fits(consortium, [QUESTION], budgets, 0.8 * plan.share)
-    assert plan.share < 1 and plan.predicted_width_ratio <= TARGET_WIDTH_RATIO < cheaper.predicted_width_ratio
-    _, lower, upper = astuple(run_fit(plan, consortium.source).result.effects[0].combined)
-    assert math.log(upper / lower) / 2 == pytest.approx(plan.predicted_margin, rel=0.4)
+    """The margin of 8 sites is itself uncertain by about a quarter."""
+
+    def check_seed(seed):
+        consortium, _ = get_study(replace(CASE, seed=seed, outcome_share=0.5))
+        budgets = build_budgets(consortium)
+        [plan] = plan_fits(consortium, [QUESTION], budgets)
+        [cheaper] = plan_fits(consortium, [QUESTION], budgets, 0.8 * plan.share)
+        assert (
+            plan.share < 1
+            and plan.predicted_width_ratio <= TARGET_WIDTH_RATIO < cheaper.predicted_width_ratio
+        )
+        _, lower, upper = astuple(run_fit(plan, consortium.source).result.effects[0].combined)
+        assert math.log(upper / lower) / 2 == pytest.approx(plan.predicted_margin, rel=0.4)
+
+    failures = list_failures(check_seed, range(1, 5))
+    assert len(failures) <= 1, failures
 
 
 def test_several_questions_share_one_allowance():

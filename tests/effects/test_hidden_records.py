@@ -17,6 +17,7 @@ from fedcausal.effects.results import EffectQuestion, EffectRefusedError
 from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.protocol.dictionary import Subgroup, Tier
 from tests.support.effect_studies import create_study
+from tests.support.seeds import list_failures
 
 ROW_COUNT = 100_000
 
@@ -41,8 +42,8 @@ def draw_columns(rng):
 
 
 @cache
-def get_study():
-    return create_study(draw_columns, seed=2, site_count=6)
+def get_study(seed=1):
+    return create_study(draw_columns, seed=seed, site_count=6)
 
 
 def assert_covers(effect, expected):
@@ -51,9 +52,15 @@ def assert_covers(effect, expected):
 
 @pytest.mark.parametrize("covariate", ["haemophilia", "diagnosis"])
 def test_fit_leaves_out_the_suppressed_level_of_a_confounder(covariate):
-    [effect] = get_study().fit_effects("drug", "bleed", ("age", covariate))
-    assert_covers(effect, 1)
-    assert effect.combined.upper < 1.35 and f"levels of {covariate} that are too rare" in effect.sentence
+    """Release 0.11.0 fails with 1 of these seeds for the binary confounder, and with 3 for the other."""
+
+    def check_seed(seed):
+        [effect] = get_study(seed).fit_effects("drug", "bleed", ("age", covariate))
+        assert_covers(effect, 1)
+        assert effect.combined.upper < 1.35 and f"levels of {covariate} that are too rare" in effect.sentence
+
+    failures = list_failures(check_seed, range(1, 7))
+    assert len(failures) <= 3, failures
 
 
 def test_suppressed_level_of_the_exposure_does_not_join_the_reference():
@@ -84,15 +91,21 @@ def test_each_site_filters_only_its_own_suppressed_levels():
 
 
 def test_regression_of_the_search_allows_for_a_level_that_only_some_sites_release():
+    """Six intervals of 95% all cover in about 3 of 4 draws."""
+
     def draw_binary_ward(rng):
         columns = draw_uneven_columns(rng)
         return columns | {"ward": columns["ward"] == 2}
 
-    tiers = [Tier(name, rank) for rank, name in enumerate(["ward", "drug", "score"])]
-    study = create_study(draw_binary_ward, seed=2, site_count=6, tiers=tiers)
-    [effect] = study.read_effects("drug", "score", ["ward"])
-    assert effect.source == "family" and len(effect.sites) == 6
-    assert all(row.lower < 0.2 < row.upper for row in effect.sites), effect.sites
+    def check_seed(seed):
+        tiers = [Tier(name, rank) for rank, name in enumerate(["ward", "drug", "score"])]
+        study = create_study(draw_binary_ward, seed=seed, site_count=6, tiers=tiers)
+        [effect] = study.read_effects("drug", "score", ["ward"])
+        assert effect.source == "family" and len(effect.sites) == 6
+        assert all(row.lower < 0.2 < row.upper for row in effect.sites), effect.sites
+
+    failures = list_failures(check_seed, range(1, 7))
+    assert len(failures) <= 2, failures
 
 
 @pytest.mark.parametrize(

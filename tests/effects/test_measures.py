@@ -17,6 +17,7 @@ from fedcausal.effects.sensitivity import calibrate_effect, compute_e_value
 from fedcausal.protocol.dictionary import FollowUp
 from fedcausal.protocol.errors import InputError
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
+from tests.support.seeds import list_failures
 
 FOLLOW_UPS = [FollowUp("stroke", "stroke_years", 5.0), FollowUp("visits", "years", 5.0)]
 
@@ -64,7 +65,7 @@ def test_hazard_ratio_allows_for_a_baseline_hazard_that_falls():
 
 
 @cache
-def create_risk_study():
+def create_risk_study(seed=1):
     def draw_columns(rng):
         frail, region = draw_binary(rng, -0.5), rng.choice(3, ROW_COUNT, p=[0.5, 0.3, 0.2])
         drug = draw_binary(rng, frail - 2)
@@ -80,7 +81,7 @@ def create_risk_study():
             "stage": np.digitize(latent, [-0.5, 1.5]),
         }
 
-    return create_study(draw_columns, seed=2, discrete_type="ordinal")
+    return create_study(draw_columns, seed=seed, discrete_type="ordinal")
 
 
 def test_risk_difference_and_risk_ratio():
@@ -143,15 +144,21 @@ def test_stored_fit_with_a_constant_baseline_gives_a_rate_ratio_until_it_is_repl
 
 @pytest.mark.parametrize(("outcome", "expected"), [("modified", (0.6, 0, -0.6)), ("unmodified", (0.4,) * 3)])
 def test_each_level_of_by_has_its_effect_and_a_test_of_interaction(outcome, expected):
-    effects = create_risk_study().fit_effects("drug", outcome, ["frail"], by="region")
-    for level, (effect, value) in enumerate(zip(effects, expected, strict=True)):
-        assert effect.title.endswith(f"for drug, where region is {level}")
-        check_estimate(effect, value, max_error=0.2, max_margin=0.4)
-        assert (
-            (effect.interaction_p_value < 0.01)
-            if outcome == "modified"
-            else (effect.interaction_p_value > 0.05)
-        )
+    """Without an interaction, 1 in 20 p-values is under 0.05."""
+
+    def check_seed(seed):
+        effects = create_risk_study(seed).fit_effects("drug", outcome, ["frail"], by="region")
+        for level, (effect, value) in enumerate(zip(effects, expected, strict=True)):
+            assert effect.title.endswith(f"for drug, where region is {level}")
+            check_estimate(effect, value, max_error=0.2, max_margin=0.4)
+            assert (
+                (effect.interaction_p_value < 0.01)
+                if outcome == "modified"
+                else (effect.interaction_p_value > 0.05)
+            )
+
+    failures = list_failures(check_seed, range(1, 5))
+    assert len(failures) <= 1, failures
 
 
 @pytest.mark.parametrize(

@@ -11,13 +11,13 @@ import statsmodels.api as sm
 from fedcausal.protocol.dictionary import Subgroup
 from fedcausal.protocol.errors import InputError
 from tests.support.effect_studies import (
-    NOISE_XFAIL,
     ROW_COUNT,
     check_effect,
     create_study,
     draw_binary,
     with_and_without_limits,
 )
+from tests.support.seeds import list_failures
 
 
 @pytest.mark.parametrize("log_odds_ratio", [0.0, 0.2, -0.4])
@@ -65,9 +65,11 @@ def test_categorical_exposure_and_outcome_under_strong_confounding():
 
 
 @pytest.mark.parametrize(
-    ("is_declared", "has_limits"), [(False, True), (True, False), pytest.param(True, True, marks=NOISE_XFAIL)]
+    ("is_declared", "max_dose_error"), [(False, math.inf), (True, 0.8), pytest.param(False, 0.8, marks=NOISE_XFAIL)]
 )
-def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, has_limits):
+def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, max_dose_error):
+    """The noise decides each width, so the limits apply to the medians over the seeds."""
+
     def draw_columns(rng):
         student = draw_binary(rng, -1)
         age = np.where(student, rng.uniform(5, 30, ROW_COUNT), rng.uniform(18, 95, ROW_COUNT))
@@ -78,22 +80,22 @@ def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, has_
         return {"age": age, "student": student, "dose": dose, **outcomes}
 
     subgroups = [Subgroup(name, "student", ("1",)) for name in ("height", "fever") if is_declared]
-    estimator = create_study(draw_columns, subgroups, seed=6)
-    check_effect(
-        estimator.estimate_effects("age", "height", ["dose"])[-1],
-        60,
-        max_error=6,
-        max_margin=40,
-        has_limits=has_limits,
-    )
-    check_effect(estimator.estimate_effects("age", "fever")[-1], -1.5, max_error=0.25, max_margin=1)
-    check_effect(
-        estimator.estimate_effects("dose", "height", ["age"])[-1],
-        2,
-        max_error=0.8,
-        max_margin=5,
-        has_limits=has_limits,
-    )
+    # The question, its true effect, and the limits on the error and on the margin.
+    cases = [
+        (("age", "height", ["dose"]), 60, 6, 40),
+        (("age", "fever"), -1.5, 0.25, 1),
+        (("dose", "height", ["age"]), 2, max_dose_error, 5),
+    ]
+    studies = [create_study(draw_columns, subgroups, seed=seed) for seed in range(1, 8)]
+    for question, expected, max_error, max_margin in cases:
+        effects = [study.estimate_effects(*question)[-1] for study in studies]
+        intervals = np.array(
+            [(item.combined.estimate, item.combined.lower, item.combined.upper) for item in effects]
+        )
+        estimates, lowers, uppers = (np.log(intervals) if effects[0].is_ratio else intervals).T
+        assert ((lowers < expected) & (expected < uppers)).sum() >= 6, intervals
+        assert np.median(np.abs(estimates - expected)) < max_error, intervals
+        assert np.median(uppers - lowers) / 2 < max_margin, intervals
 
 
 def draw_drinkers(rng):
@@ -549,6 +551,8 @@ def test_odds_ratio_per_unit_of_a_log_normal_exposure_is_covered(is_logarithmic)
 
 
 def test_noise_of_many_covariates_does_not_inflate_a_slope():
+    """The noise alone exceeds `max_error` in 1 or 2 of 10 draws."""
+
     names = [f"lab_{index:02}" for index in range(45)]
 
     def draw_columns(rng):
@@ -559,8 +563,12 @@ def test_noise_of_many_covariates_does_not_inflate_a_slope():
             "pressure": rng.normal(labs[0] - 2 * dose),
         }
 
-    effect = create_study(draw_columns, seed=2).estimate_effects("dose", "pressure", names[:30])[-1]
-    check_effect(effect, -2, max_error=0.05, max_margin=0.25)
+    def check_seed(seed):
+        effect = create_study(draw_columns, seed=seed).estimate_effects("dose", "pressure", names[:30])[-1]
+        check_effect(effect, -2, max_error=0.05, max_margin=0.25)
+
+    failures = list_failures(check_seed, range(1, 5))
+    assert len(failures) <= 1, failures
 
 
 def test_confounding_by_a_season_is_removed():
