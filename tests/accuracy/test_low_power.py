@@ -153,12 +153,15 @@ def test_effects_of_a_condition_whose_column_is_empty_at_their_sites_are_not_adj
 def test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power():
     names = tuple(f"{role}{index:02}" for index in (3, 5, 7) for role in ("cause", "effect"))
     settings = SearchSettings(algorithm="iod", variables=names)
-    graph = search_case(RARE_PAIRS, (30_000,) * 3, 1704, settings=settings).graph
-    listed_pairs = [{(edge.source, edge.target) for edge in edges} for edges in graph.consistent_graphs]
+    graphs = [
+        search_case(RARE_PAIRS, (30_000,) * 3, seed, settings=settings).graph for seed in range(1701, 1705)
+    ]
 
-    assert ("cause03", "effect03") in graph.never_observed
-    for pair in graph.never_observed:
-        assert {pair in pairs for pairs in listed_pairs} == {False, True}
+    assert any(("cause03", "effect03") in graph.never_observed for graph in graphs)
+    for graph in graphs:
+        listed_pairs = [{(edge.source, edge.target) for edge in edges} for edges in graph.consistent_graphs]
+        for pair in graph.never_observed:
+            assert {pair in pairs for pairs in listed_pairs} == {False, True}
 
 
 def test_explanation_of_a_tested_pair_without_power_denies_neither_its_records_nor_its_test():

@@ -11,6 +11,7 @@ import statsmodels.api as sm
 from fedcausal.protocol.dictionary import Subgroup
 from fedcausal.protocol.errors import InputError
 from tests.support.effect_studies import (
+    NOISE_XFAIL,
     ROW_COUNT,
     check_effect,
     create_study,
@@ -65,7 +66,8 @@ def test_categorical_exposure_and_outcome_under_strong_confounding():
 
 
 @pytest.mark.parametrize(
-    ("is_declared", "max_dose_error"), [(False, math.inf), (True, 0.8), pytest.param(False, 0.8, marks=NOISE_XFAIL)]
+    ("is_declared", "max_dose_error"),
+    [(False, math.inf), (True, 0.8), pytest.param(False, 0.8, marks=NOISE_XFAIL)],
 )
 def test_outcome_that_is_recorded_for_part_of_the_range_of_age(is_declared, max_dose_error):
     """The noise decides each width, so the limits apply to the medians over the seeds."""
