@@ -52,15 +52,11 @@ def assert_covers(effect, expected):
 
 @pytest.mark.parametrize("covariate", ["haemophilia", "diagnosis"])
 def test_fit_leaves_out_the_suppressed_level_of_a_confounder(covariate):
-    """Release 0.11.0 fails with 1 of these seeds for the binary confounder, and with 3 for the other."""
-
-    def check_seed(seed):
-        [effect] = get_study(seed).fit_effects("drug", "bleed", ("age", covariate))
-        assert_covers(effect, 1)
-        assert effect.combined.upper < 1.35 and f"levels of {covariate} that are too rare" in effect.sentence
-
-    failures = list_failures(check_seed, range(1, 7))
-    assert len(failures) <= 3, failures
+    effects = [get_study(seed).fit_effects("drug", "bleed", ("age", covariate))[0] for seed in range(1, 7)]
+    intervals = [effect.combined for effect in effects]
+    assert sum(item.lower < 1 < item.upper for item in intervals) >= 5, intervals
+    assert np.median([item.upper for item in intervals]) < 1.35, intervals
+    assert all(f"levels of {covariate} that are too rare" in effect.sentence for effect in effects)
 
 
 def test_suppressed_level_of_the_exposure_does_not_join_the_reference():
