@@ -115,7 +115,7 @@ The changed noise failed tests that passed only with some draws, also in version
 | `test_shape_that_differs_between_sites_gives_no_false_edge`, opposite phases | 5 of 10 | 6 of 10 | Seed 4, and 6 seeds with an expected failure in `test_opposite_seasons.py` |
 | `test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power` | 1 of 8 | 1 of 8 | 4 seeds |
 | `test_outcome_that_is_recorded_for_part_of_the_range_of_age`, undeclared | 4 of 8 | 2 of 6 | Medians of 7 seeds, and an expected failure for the precision |
-| `test_fit_leaves_out_the_suppressed_level_of_a_confounder` | 8 of 12 | 8 of 12 | 6 seeds |
+| `test_fit_leaves_out_the_suppressed_level_of_a_confounder` | 8 of 12 | 8 of 12 | Coverage and median width over 12 seeds. The binary one covered with 58 of 60, and 39 of 40 in version 4 |
 | `test_regression_of_the_search_allows_for_a_level_that_only_some_sites_release` | 4 of 6 | 5 of 6 | 6 seeds |
 | `test_each_level_of_by_has_its_effect_and_a_test_of_interaction` | 12 of 12 | 11 of 12 | 4 seeds |
 | `test_noise_of_many_covariates_does_not_inflate_a_slope` | 9 of 10 | 8 of 10 | 4 seeds |
