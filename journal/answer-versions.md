@@ -112,7 +112,7 @@ The changed noise failed tests that passed only with some draws, also in version
 | `test_pair_without_an_edge_is_not_adjacent_at_low_noise`, registry 60 | 2 of 4 | 3 of 11 | Expected failure |
 | `test_score_that_the_order_puts_last_is_not_separated_from_its_effects`, 217 | 5 of 8 | 3 of 8 | Expected failure |
 | One draw of `missing_mediator_99` without a false edge | 89 of 90 | 88 of 90 | Expected failure |
-| `test_shape_that_differs_between_sites_gives_no_false_edge`, opposite phases | 5 of 10 | 6 of 10 | Seed 4, and 6 seeds with an expected failure in `test_opposite_seasons.py` |
+| `test_shape_that_differs_between_sites_gives_no_false_edge`, opposite phases | 5 of 10 | 6 of 10 | 6 seeds, with an expected failure in `test_opposite_seasons.py` |
 | `test_iod_lists_graphs_with_and_without_the_edge_of_a_pair_without_power` | 1 of 8 | 1 of 8 | 4 seeds |
 | `test_outcome_that_is_recorded_for_part_of_the_range_of_age`, undeclared | 4 of 8 | 2 of 6 | Medians of 7 seeds, and an expected failure for the precision |
 | `test_fit_leaves_out_the_suppressed_level_of_a_confounder` | 8 of 12 | 8 of 12 | Coverage and median width over 12 seeds. The binary one covered with 58 of 60, and 39 of 40 in version 4 |

@@ -24,6 +24,10 @@ def compute_season(days, site_index):
     return 0.5 * np.cos(2 * np.pi * days / DAYS_PER_YEAR)
 
 
+def compute_local_wave(days, site_index):
+    return 1.2 * np.exp(-(((days - 18_350 - 150 * site_index) / 40) ** 2) / 2)
+
+
 def draw_days(rng, row_count, year_count, last_day=LAST_DAY):
     return rng.uniform(last_day - year_count * DAYS_PER_YEAR, last_day, row_count)
 
@@ -59,18 +63,19 @@ def test_season_is_adjusted_for_in_the_years_with_few_admissions(growth_factor, 
     assert find_errors(case, search_case(case, (150_000,) * 6).graph) == {}
 
 
-@pytest.mark.parametrize("is_date", [True, False])
 @pytest.mark.parametrize(
-    "compute_means",
+    ("compute_means", "is_date"),
     [
-        lambda days, index: 1.2 * np.exp(-(((days - 18_350 - 150 * index) / 40) ** 2) / 2),
-        lambda days, index: compute_season(days, index) * (-1) ** index,
+        (compute_local_wave, True),
+        (compute_local_wave, False),
+        # `test_opposite_seasons.py` has this without the declaration, over several seeds.
+        (lambda days, index: compute_season(days, index) * (-1) ** index, True),
     ],
-    ids=["local_waves", "opposite_phases"],
+    ids=["local_waves-True", "local_waves-False", "opposite_phases-True"],
 )
 def test_shape_that_differs_between_sites_gives_no_false_edge(compute_means, is_date):
     case = create_case(lambda rng, count, index: draw_days(rng, count, 4), compute_means, is_date)
-    assert list_errors(case, search_case(case, (150_000,) * 6, 4).graph) == []
+    assert list_errors(case, search_case(case, (150_000,) * 6).graph) == []
 
 
 def test_weak_edge_among_the_effects_of_local_waves_is_adjacent():
