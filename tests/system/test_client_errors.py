@@ -20,7 +20,9 @@ def test_events_are_in_the_order_of_publication():
         search_id: SimpleNamespace(status=SimpleNamespace(state="published", finished_at=finished_at))
         for search_id, finished_at in (("slow", 2.0), ("fast", 1.0))
     }
-    state = SimpleNamespace(searches=searches, iterate_official_searches=lambda: iter(()))
+    state = SimpleNamespace(
+        study_name="default", searches=searches, iterate_official_searches=lambda: iter(())
+    )
     assert [item.subject for item in iterate_search_conditions(state, 0, 3.0)] == ["fast", "slow"]
 
 
