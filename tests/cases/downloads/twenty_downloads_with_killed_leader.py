@@ -2,20 +2,25 @@
 
 They take at most 1.3 times their bytes, twice the links' time, and three bundles of temporary space on a
 replica. Only the kill causes an election, no site is recorded as offline, and within 10 s of the last
-download a write is as fast as before. With --control, no replica is killed.
+download a write is as fast as before. With --control, no replica is killed, and with --follower a follower is.
+
+With --first-search the study has 200 variables and the links 20 Mbit/s. The number of sites doubles before the
+search, which therefore collects their summaries and derives a new plan.
 """
 
 import concurrent.futures
 import contextlib
 import os
 import statistics
+import sys
 import time
 import zlib
 
-from limits_harness import IS_CONTROL, Cluster, log_event, require_condition, run_scenario
+from limits_harness import IS_CONTROL, Cluster, describe_search, log_event, require_condition, run_scenario
 
 DOWNLOAD_COUNT = 20
-BITS_PER_SECOND = 10e6
+IS_FIRST_SEARCH, KILLS_FOLLOWER = "--first-search" in sys.argv, "--follower" in sys.argv
+BITS_PER_SECOND = 20e6 if IS_FIRST_SEARCH else 10e6
 
 
 def measure_unlinked_bytes(cluster, name):
@@ -37,16 +42,34 @@ def time_writes(cluster):
     return statistics.median(durations)
 
 
+def deploy_cluster(cluster):
+    """Publish the search `first`. With --first-search, half of the sites are enrolled only afterwards."""
+    site_count, row_count, variable_count = (12, 600_000, 200) if IS_FIRST_SEARCH else (6, 300_000, 120)
+    cluster.simulate_study(site_count, row_count, variable_count, scenario="consortium")
+    later_paths = sorted((cluster.study / "sites").glob("*.parquet"))[1::2] if IS_FIRST_SEARCH else []
+    for path in later_paths:
+        path.rename(path.with_suffix(".later"))
+    cluster.deploy_nodes()
+    cluster.publish_search("first")
+
+    def add_site(path):
+        path.with_suffix(".later").rename(path)
+        cluster.run_command("cluster", "invite", path.stem, "-o", cluster.get_credential_path(path.stem))
+        cluster.enrol_site(path.stem)
+
+    with concurrent.futures.ThreadPoolExecutor(3) as executor:
+        list(executor.map(add_site, later_paths))
+
+
 def check_downloads():
     with Cluster(has_links=True) as cluster:
-        cluster.simulate_study(site_count=6, row_count=300_000, variable_count=120, scenario="consortium")
-        cluster.deploy_nodes()
-        cluster.publish_search("first")
+        deploy_cluster(cluster)
         links = [cluster.proxy.links[name] for name in cluster.replicas]
 
         def download_results(index):
             output = f"results-{index}"
-            result = cluster.run_command("graph", "download", "-o", output, check=False, credential="analyst")
+            arguments = "graph", "download", "first", "-o", output
+            result = cluster.run_command(*arguments, check=False, credential="analyst")
             return not result.returncode and (cluster.root / output / "evidence.zip").read_bytes()
 
         def count_bytes():
@@ -63,13 +86,15 @@ def check_downloads():
         paths = (cluster.root / "results-expected" / name for name in ("graph.json", "report.html"))
         size = len(expected) + sum(len(zlib.compress(path.read_bytes(), 3)) for path in paths)
         write_seconds, victim = time_writes(cluster), None if IS_CONTROL else cluster.get_leader()
+        victim = min(set(cluster.replicas) - {victim}) if KILLS_FOLLOWER else victim
         start_bytes, start_terms, start_offline = (
             count_bytes(),
             count_events("leadership started"),
             count_events('": false'),
         )
         started_at, temporary_bytes = time.monotonic(), 0
-        cluster.submit_search("second", kind="exploratory", thresholds={"alpha": 0.001})
+        settings = {} if IS_FIRST_SEARCH else {"kind": "exploratory", "thresholds": {"alpha": 0.001}}
+        cluster.submit_search("second", **settings)
         with concurrent.futures.ThreadPoolExecutor(DOWNLOAD_COUNT) as executor:
             downloads = [executor.submit(download_results, index) for index in range(DOWNLOAD_COUNT)]
             while concurrent.futures.wait(downloads, 0.2).not_done:
@@ -77,7 +102,7 @@ def check_downloads():
                 temporary_bytes = max(temporary_bytes, *(measure_unlinked_bytes(cluster, n) for n in running))
                 if victim in running and count_bytes() - start_bytes > DOWNLOAD_COUNT * len(expected) / 2:
                     cluster.stop_node(victim)
-                    log_event(f"killed {victim}")
+                    log_event(f"killed {victim};", describe_search(cluster.get_json("/v1/searches/second")))
         ended_at, byte_count = time.monotonic(), count_bytes() - start_bytes
         while time_writes(cluster) > 2 * write_seconds and time.monotonic() < ended_at + 20:
             pass
@@ -89,7 +114,7 @@ def check_downloads():
             "bytes sent per byte": (byte_count / (DOWNLOAD_COUNT * size), 1.3),
             "time per link time": ((ended_at - started_at) / link_seconds, 2),
             "temporary bundles": (temporary_bytes / len(expected), 3),
-            "elections": (count_events("leadership started") - start_terms, 0 if IS_CONTROL else 1),
+            "elections": (count_events("leadership started") - start_terms, 0 if IS_CONTROL or KILLS_FOLLOWER else 1),
             "offline records": (count_events('": false') - start_offline, 0),
             "seconds to recover": (recovery_seconds, 10),
             "unpublished searches": (cluster.wait_for_search("second")["state"] != "published", 0),
