@@ -9,8 +9,9 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.client import Client
-from fedcausal.coordinator import services
+from fedcausal.coordinator import graph_concealment, services
 from fedcausal.coordinator.storage.cache import AsyncCache
+from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.settings import SearchSettings, Thresholds
 from fedcausal.transport.background import run_in_background
@@ -63,18 +64,26 @@ def test_searches_cannot_bisect_a_concealed_statistic(cluster, site, graph, kind
         cluster.wait_for_graph(cluster.submit_search(kind=kind, max_depth=0, thresholds=thresholds))
 
 
-def test_concealed_graph_needs_no_worker_and_equals_that_of_a_worker(cluster, site, graph, monkeypatch):
-    def read_graph():
-        monkeypatch.setattr(node.services, "_presentations", AsyncCache(1))
-        return api.GET_GRAPH.call(connection, search_id=api.LATEST).graph
+@pytest.mark.parametrize("padding_size", [0, 13 << 20])
+def test_concealed_graph_needs_no_worker_and_equals_that_of_a_worker(
+    cluster, site, graph, monkeypatch, padding_size
+):
+    async def read_padded_graph(*arguments):
+        return await read_graph(*arguments) + b" " * padding_size
 
     node, connection = cluster.nodes[replica_id := cluster.find_leader_id()], cluster.connect_to(replica_id)
     site.send_offer(allows_evidence_bundles=False)
-    with monkeypatch.context() as patch:
-        patch.setattr(node.services, "_bulk_readers", None)
-        concealed = read_graph()
-    monkeypatch.setattr(services, "_MAX_THREAD_GRAPH_BYTES", 0)
-    assert read_graph() == concealed != graph
+    read_graph, roster = (
+        node.store.read_graph,
+        cluster.run_coroutine(node.store.read_roster(graph.roster_version)),
+    )
+    monkeypatch.setattr(node.store, "read_graph", read_padded_graph)
+    monkeypatch.setattr(node.services, "_presentations", AsyncCache(1))
+    monkeypatch.setattr(node.services, "_bulk_readers", None)
+    monkeypatch.setattr(graph_concealment, "_FINDINGS_PER_STEP", 4)
+    concealed = api.GET_GRAPH.call(connection, search_id=api.LATEST).graph
+    assert len(graph.separated) > 4 and graph.edges
+    assert concealed == Concealment(roster, [site.name]).conceal_graph(graph) != graph
 
 
 def test_graphs_are_concealed_in_one_thread_at_a_time(cluster, site, graph, monkeypatch):
@@ -89,8 +98,8 @@ def test_graphs_are_concealed_in_one_thread_at_a_time(cluster, site, graph, monk
     for _ in range(2):
         search_ids.append(cluster.submit_search(max_depth=0, thresholds=OFFICIAL_THRESHOLDS))
         cluster.wait_for_graph(search_ids[-1])
-    lock, acquisitions, conceal_document = Lock(), [], services._conceal_document
-    monkeypatch.setattr(services, "_conceal_document", conceal_slowly)
+    lock, acquisitions, conceal_document = Lock(), [], services.conceal_encoded_graph
+    monkeypatch.setattr(services, "conceal_encoded_graph", conceal_slowly)
     site.send_offer(allows_evidence_bundles=False)
     connection = cluster.connect_to(cluster.find_leader_id())
     reads = [run_in_background(partial(api.GET_GRAPH.call, connection, search_id=key)) for key in search_ids]

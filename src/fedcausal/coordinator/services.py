@@ -12,6 +12,7 @@ from fedcausal.api.endpoints import PairRequest, PublishedGraph, SearchStatus, T
 from fedcausal.coordinator.consent import conceal_graph, conceal_tests
 from fedcausal.coordinator.explanation_parts import ExplanationPeers
 from fedcausal.coordinator.explanations import ExplanationReader
+from fedcausal.coordinator.graph_concealment import conceal_encoded_graph
 from fedcausal.coordinator.readers import ReaderPool
 from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission, estimate_search_bytes
 from fedcausal.coordinator.searches.standby import Standby, select_followed_search
@@ -27,7 +28,6 @@ from fedcausal.evidence.concealment import Concealment
 from fedcausal.protocol.encoding import compute_digest
 from fedcausal.protocol.endorsement import BundleKey
 from fedcausal.protocol.errors import FedcausalError, InputError, NotFoundError
-from fedcausal.protocol.graph_document import decode_graph, encode_graph
 from fedcausal.protocol.roster import Roster
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.runtime.memory import read_memory_limit
@@ -45,18 +45,12 @@ _PRELOAD_INTERVAL = 2.0
 _SEGMENT_LOOKUP_COUNT = 8
 # A read of more tests than this is a bulk read.
 _MAX_INTERACTIVE_TEST_COUNT = 100
-# Decoding a graph holds the interpreter lock, and so stops consensus, for about 0.1 s at this size.
-_MAX_THREAD_GRAPH_BYTES = 12 << 20
 # The key and the bookkeeping of a cached result.
 _RESULT_OVERHEAD_BYTES = 256
 
 
 class _FoundTest(msgspec.Struct):
     pass
-
-
-def _conceal_document(content: bytes, concealment: Concealment) -> bytes:
-    return encode_graph(concealment.conceal_graph(decode_graph(content)))
 
 
 def _get_result_size(result: bytes | str) -> int:
@@ -233,12 +227,10 @@ class Services:
         content = await self.store.read_graph(graph.digest, local_only)
         if not withheld_sites:
             return content
-        if len(content) > _MAX_THREAD_GRAPH_BYTES and not graph.possibly_not_latest:
-            return await self._bulk_readers.run_task(messages.ConcealGraph(graph), self.handle_read_call)
         # A worker takes seconds to start. A lone replica must serve this at once, and so must a restored one.
         concealment = Concealment(await self.store.read_roster(graph.roster_version), withheld_sites)
         async with self._concealment_lock:
-            return await asyncio.to_thread(_conceal_document, content, concealment)
+            return await asyncio.to_thread(conceal_encoded_graph, content, concealment)
 
     async def explain_pair(self, graph: messages.GraphReference, x: str, y: str) -> bytes:
         if stored := await self._explanations.find_explanation(self.store, graph, x, y):

@@ -2,10 +2,10 @@
 
 They take at most 1.3 times their bytes, twice the links' time, and three bundles of temporary space on a
 replica. Only the kill causes an election, no site is recorded as offline, and within 10 s of the last
-download a write is as fast as before. With --control, no replica is killed, and with --follower a follower is.
+download a write is as fast as before. With --control, no replica is killed, and with --follower a follower.
 
-With --first-search the study has 200 variables and the links 20 Mbit/s. The number of sites doubles before the
-search, which therefore collects their summaries and derives a new plan.
+With --first-search the study has 200 variables and the links 20 Mbit/s. The number of sites doubles before
+the search, which therefore collects their summaries and derives a new plan.
 """
 
 import concurrent.futures
@@ -114,7 +114,10 @@ def check_downloads():
             "bytes sent per byte": (byte_count / (DOWNLOAD_COUNT * size), 1.3),
             "time per link time": ((ended_at - started_at) / link_seconds, 2),
             "temporary bundles": (temporary_bytes / len(expected), 3),
-            "elections": (count_events("leadership started") - start_terms, 0 if IS_CONTROL or KILLS_FOLLOWER else 1),
+            "elections": (
+                count_events("leadership started") - start_terms,
+                0 if IS_CONTROL or KILLS_FOLLOWER else 1,
+            ),
             "offline records": (count_events('": false') - start_offline, 0),
             "seconds to recover": (recovery_seconds, 10),
             "unpublished searches": (cluster.wait_for_search("second")["state"] != "published", 0),
