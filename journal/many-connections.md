@@ -53,3 +53,28 @@ By the bytes, that saves 0.9 to 1.3 s of a search with 40 sites at 100 Mbit/s. I
 
 **The grace period stays.** A site may return for 20 s, so no graph without it can be published earlier. A search with failures therefore ends 20 s after the last death, and only faster rounds before that death shorten it.
 A death during the summaries also costs about 4 s, because the first plan may not be committed without the site until it has been silent for 5 s. Deriving that plan during those seconds is untried.
+
+## Retries that kept the leader saturated
+
+`benchmarks/many_sites.py` has real replicas and 500 scripted sites. Its first version ran the real agents as threads of two processes. Those starved, so its hundreds of offline records said nothing about the leader.
+The sites now share event loops, with the agent's requests and timeouts. All runs are single ones, on 5 cores of a machine with a load of 100 to 150.
+
+With 100 variables and the leader on two cores, the three rounds took 14, 30 and 17 s before these changes, and 13, 22 and 14 s after. Neither had a failed request.
+To saturate it, the leader was stopped for 70% of every 50 ms, with 40 variables. Release 0.11.0 was then replaced within 25 s, and its unthrottled successor published after 95 s.
+
+| Cause | How we knew | Change |
+|---|---|---|
+| The leader read requests for over 3 s without responding to one, and so was not busy | Its load, logged ten times a second | For the first 20 s of a backlog, connections and requests count too |
+| With that alone the leader stayed, and the summaries did not end in 270 s. The election had hidden a collapse | The listen backlog grew to 2,050 | The rows below |
+| The search's check of all sites had a limit of 0.5 s on its interval | 38% of the samples | The limit grows with the sites, so the check takes 10% to 15% |
+| Handshakes of connections whose clients had given up | The backlog's length | They are closed at the accept |
+| Every timeout costs a handshake, and sites retried at a constant rate. So did heartbeats, every 10 s | Handshakes were 63% of the main thread | A timeout doubles the next one, up to 30 s. Handshakes fell to 41% |
+| With over 100 forwarded requests at once, httpx closed every connection after its response | httpcore's source | Each concurrent request has its own pool |
+| Each answer put the round's query into canonical form twice, with the interpreter lock | 9% of the unthrottled leader's samples | The query keeps that form |
+| Each request scanned all identities, and each check hashed every site's dictionary | 2% each | Both are cached |
+
+The garbage collector was suspected, and takes 6%. Only the shares above were measured for each change.
+
+**At 30% of a core the collapse remains.** The idle polls and offers of 500 sites need about that much. In one run the summaries advanced steadily, the leader was replaced after 50 s, and the search reached its last phase after 120 s.
+In another, with no limit on the excuse, it stayed and stored about 900 segments in 140 s, so the limit of 20 s was added. Next to try: accept few connections while established ones wait, and let a site keep a request
+while a follower reports that the leader is backlogged. The first would slow a failover, and the second changes the protocol.

@@ -36,4 +36,13 @@ Later, `twenty_downloads_with_killed_leader.py` ran 20 downloads at 10 Mbit/s du
 Only the kill caused an election, no site was recorded as offline, and writes were as fast as before 0.5 s after the last download.
 The checker's profile `mixed`, seed 1202, passed with four full replica disks while 20 more clients kept downloading on loopback. It imitates a full disk by a file size limit.
 
-The server's and the client's changes were measured only together. Not measured: a bundle of full size, separate machines, downloads during a first search, and a volume that really fills. The tests simulate the last.
+With `--first-search`, six further sites answered a new plan during the 20 downloads, at 20 Mbit/s and with bundles of 6.0 and 6.4 MB. The replica was killed during a derivation. Each row is one run.
+
+| Killed | Failed | Bytes | Time of the links | Temporary bundles | Elections | Offline records | Recovery |
+|---|---|---|---|---|---|---|---|
+| The leader | 0 | 1.13 | 1.40 | 1 | 1 | 0 | 0.6 s |
+| A follower | 0 | 1.07 | 1.27 | 1 | 0 | 0 | 1.6 s |
+
+The server's and the client's changes were measured only together. Not measured: a first search beside a bundle of full size, and a volume that really fills. The tests simulate the last.
+
+**The report follows the bundle.** Its dossiers are rendered from the stored explanations, which also end the bundle. So the whole rendering starts when the bundle is complete. That is from the code; it was not profiled or changed.

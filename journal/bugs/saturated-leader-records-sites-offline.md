@@ -1,12 +1,19 @@
-# Open: a saturated leader records healthy sites as offline
+# A saturated leader recorded healthy sites as offline
 
 Found by a run of 500 sites on separate machines, by a model, after [the elections were fixed](../many-connections.md).
 
 **Symptom.** The search was published in 112 s without an election, but the presence of 24 healthy sites changed. The second round stored about 10 answers a second.
 Sites logged timeouts of their polls, and followers could not connect to the leader in time.
 
-**Cause.** Not traced. A site whose poll times out sends it through a follower, which opens another connection to the leader and gave up after 2 s. Meanwhile the site's charges and small answers do not count as contact.
+**Cause.** The sites' clock ran at full speed while the loop's iterations were short, although a request on a new connection can need a hundred of them. Charges and small answers did not count as contact.
+After a timeout, a site's heartbeats went through a follower, whose delay the leader cannot see. [The saturation had further causes](../many-connections.md#retries-that-kept-the-leader-saturated).
 
-**Fix.** None yet. A follower's handshake may now take 8 s, which was not measured under that load. Counting charges needs care, because a steward's command also sends them while the service is down.
+**Fix.** The clock ticks only once the loop has been idle, when no request can be waiting for it. A loop that is never idle counts a sixth of the time, so a dead site is still excluded.
+A charge or a submission is contact. A steward's command can send a charge while the service is down, which extends one grace period. A site whose route is a follower sends its heartbeat to the leader too.
 
-**Test.** `test_site_whose_charge_arrives_while_its_polls_time_out_is_connected` is an expected failure. It shows that gap, and not the overload.
+**Cost.** Under a load that never leaves the leader idle, a dead site's grace period lasts up to 2 minutes.
+
+**Open.** With 30% of a core, a leader of 500 sites records none as offline, but its rounds can stall until it is replaced. The run on separate machines was not repeated, and no local run of the old code recorded a site as offline
+unless the sites themselves were starved.
+
+**Tests.** `test_site_whose_charge_arrives_while_its_polls_time_out_is_connected`, `test_loop_that_is_never_idle_counts_a_sixth_of_the_time_as_silence` and `test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout`.

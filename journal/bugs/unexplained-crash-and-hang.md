@@ -2,8 +2,8 @@
 
 Known from [reading-exports.md](../reading-exports.md) and [closed-sockets.md](../closed-sockets.md).
 
-**The crash.** A replica crashed in 1 of 17 faulted runs with msgspec 0.21.0 and httptools 0.6.3, versions that the project no longer allows. No run with those versions was
-repeated, so the cause is still unknown. A replica now prints each thread's Python stack on a fatal signal, so that a recurrence names the call.
+**The crash.** A replica crashed in 1 of 17 faulted runs with msgspec 0.21.0 and httptools 0.6.3, versions that the project no longer allows. 86 tests of fuzzed requests, uploads, failovers and
+connections were run with those versions on Python 3.12, with `PYTHONMALLOC=debug`, which detects many overruns and uses of freed memory. They ran at idle priority on a saturated machine, and none crashed or hung. The cause is still unknown. A replica now prints each thread's Python stack on a fatal signal, so that a recurrence names the call.
 
 **The hang.** A test with sites and replicas in one process hung once, which was attributed to a closed socket. No dedicated attempt to reproduce it was made. Tests of that kind ran
 repeatedly during the work on replication in 0.4.0, without a hang.

@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import itertools
+from types import SimpleNamespace
 
 import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator import read_admission
 from fedcausal.coordinator.read_admission import MAX_READS_PER_ITERATION, ReadAdmission
-from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission
+from fedcausal.coordinator.search_admission import MEMORY_SHARE, SearchAdmission, estimate_search_bytes
 from fedcausal.coordinator.searches.engine_preload import preload_engines
 from fedcausal.coordinator.workers import messages
 from fedcausal.protocol.errors import OverloadedError
+from fedcausal.protocol.settings import SearchSettings
 from testbed.coordinator_cluster import Cluster, wait_until
 from testbed.scripted_site import DICTIONARY, ScriptedSite, create_table, is_plan_batch
 
@@ -114,3 +116,14 @@ def test_preloading_and_derivation_wait_for_memory_and_a_cancellation_ends_the_p
         [worker] = services.compute_pool._idle
         api.CANCEL_SEARCH.call(cluster.admin, search_id=search_id)
         wait_until(lambda: not worker.is_reusable)
+
+
+@pytest.mark.parametrize(
+    ("variable_counts", "site_count", "measured_bytes"),
+    [((40, 100, 55, 85), 500, 1875 << 20), ((300, 240, 120, 180), 40, 1412 << 20), ((700, 1000), 200, 8.2e9)],
+)
+def test_estimate_covers_the_measured_memory_of_a_worker(variable_counts, site_count, measured_bytes):
+    cohorts = [SimpleNamespace(variable_names=range(count)) for count in variable_counts]
+    sites = [SimpleNamespace(cohorts=[cohorts[index % len(cohorts)]]) for index in range(site_count)]
+    roster = SimpleNamespace(sites=sites, dictionary=SimpleNamespace(names=range(max(variable_counts))))
+    assert measured_bytes < estimate_search_bytes(roster, SearchSettings()) < 2 * measured_bytes

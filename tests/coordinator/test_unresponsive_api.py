@@ -329,3 +329,14 @@ def test_connection_that_its_client_has_closed_gets_no_handshake(tmp_path, monke
             cluster.run_coroutine(connect_and_close())
         api.GET_HEALTH.call(cluster.connect_to("replica-1"))
         assert 0 < len(times) < 20
+
+
+def test_replica_that_stays_backlogged_without_responses_is_busy_for_20_seconds():
+    load, busy_times = ApiLoad(), []
+    for now in range(40):
+        load.record_local_probe_start(now)
+        for _ in range(BUSY_RESPONSE_COUNT):
+            load.record_connection(now)
+        load.record_local_probe_end(now + 0.9)
+        busy_times += [now] * load.is_busy(now + 0.9)
+    assert busy_times == list(range(20))

@@ -11,6 +11,8 @@ BUSY_RESPONSE_COUNT = 60
 _MAX_LOCAL_PROBE_DURATION = 0.5
 # Seconds. A pass through the uploads of 500 sites has neither a new request nor a response.
 _ACTIVITY_DURATION = 7.0
+# After this many seconds of backlog, only responses count. A faster replica must then be able to take over.
+_MAX_BURST_DURATION = 20.0
 
 
 class ApiLoad:
@@ -20,6 +22,7 @@ class ApiLoad:
         self._connected_at = self._backlogged_at = self._active_at = -math.inf
         # Infinite unless a probe of the own listener is in progress.
         self._local_probe_started_at = math.inf
+        self._backlogged_since = -math.inf
         self._response_times: deque[float] = deque([-math.inf], maxlen=BUSY_RESPONSE_COUNT)
         # Of connections, requests and responses.
         self._event_times = self._response_times.copy()
@@ -47,10 +50,13 @@ class ApiLoad:
         At the start of a round, a backlogged leader can read requests for seconds before it responds to any.
         """
         is_serving = now - self._response_times[0] < MAX_STALL_SECONDS
-        is_working = is_serving or (self.is_active(now) and self.is_backlogged(now))
+        is_burst = self.is_backlogged(now) and now - self._backlogged_since < _MAX_BURST_DURATION
+        is_working = is_serving or (is_burst and self.is_active(now))
         return is_working and now - self._connected_at < MAX_STALL_SECONDS
 
     def record_local_probe_start(self, now: float) -> None:
+        if not self.is_backlogged(now):
+            self._backlogged_since = now
         self._local_probe_started_at = now
 
     def record_local_probe_end(self, now: float) -> None:

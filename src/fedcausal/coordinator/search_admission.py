@@ -10,18 +10,18 @@ from fedcausal.protocol.settings import SearchSettings
 
 # Of the machine's memory. The rest is for the replica, its readers and the page cache.
 MEMORY_SHARE = 0.6
-# See journal/serving-analysts.md for these three.
+# See journal/bugs/search-memory-underestimated.md for these three.
 _WORKER_BYTES = 512 << 20
-_PAIR_BYTES = 8 << 10
-# For each entry of a cohort's matrix of variables.
-_MOMENT_BYTES = 48
+_PAIR_BYTES = 14 << 10
+# For each variable of each cohort: its summaries and its family answers.
+_COHORT_VARIABLE_BYTES = 40 << 10
 
 
 def estimate_search_bytes(roster: Roster, settings: SearchSettings) -> int:
     """A search of some variables still loads the cohorts' moments of all."""
     variable_count = len(settings.variables or roster.dictionary.names)
-    entry_count = sum(len(cohort.variable_names) ** 2 for site in roster.sites for cohort in site.cohorts)
-    return _WORKER_BYTES + _PAIR_BYTES * variable_count**2 // 2 + _MOMENT_BYTES * entry_count
+    column_count = sum(len(cohort.variable_names) for site in roster.sites for cohort in site.cohorts)
+    return _WORKER_BYTES + _PAIR_BYTES * variable_count**2 // 2 + _COHORT_VARIABLE_BYTES * column_count
 
 
 @dataclass(eq=False)
