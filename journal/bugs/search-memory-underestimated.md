@@ -10,10 +10,10 @@ Found by a review of the journal, by a model: the estimate's constants had never
 
 | Sites | Variables | Study | Measured | Old estimate | New estimate |
 |---|---|---|---|---|---|
-| 12 | 200 | `consortium` | 405 | About 680 | About 850 |
-| 40 | 300 | `benchmarks.many_sites` | 1,412 | 952 | 1,455 |
-| 500 | 100 | `benchmarks.many_sites` | 1,875 | 676 | 1,948 |
-| 200 | 1,000 | [The development generator](../derivation-speed.md) | 7,820 | 11,000 | 14,000 |
+| 12 | 200 | `consortium` | 405 | About 680 | About 890 |
+| 40 | 300 | `benchmarks.many_sites` | 1,488 | 952 | 1,543 |
+| 500 | 100 | `benchmarks.many_sites` | 1,875 | 676 | 1,957 |
+| 200 | 1,000 | [The development generator](../derivation-speed.md) | 7,820 | 11,000 | 15,000 |
 
 A first fit without the second row gave 976 for it, so three sizes do not make the formula exact. No further size was held out. A worker's forked children are not counted.
 

@@ -4,7 +4,7 @@ Found by reading the code of the speed work, by a model. Each fault was then rep
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A stopped child that converts answers, renders dossiers or explains edges delayed its worker for 60 s, against the promised 10 s. One that derives a plan in `verify` blocked it for good | `ForkedMap` waited for results, so its timeout had to exceed the slowest item | It reads each child's activity from /proc, as the replica does for a worker. It kills one that has not run for 5 s and is not waiting for a core |
+| A stopped child that converts answers, renders dossiers or explains edges delayed its worker for 60 s, against the promised 10 s. One of `verify` blocked it for good | `ForkedMap` waited for results, so its timeout had to exceed the slowest item | It reads each child's activity from /proc, as the replica does for a worker. It kills one that has not run for 5 s and is not waiting for a core |
 | A first read of a graph waited for the fork of any idle worker: as long as a new worker takes to start, or 10 s for a stopped one | `fork_official_worker` took the pool's lock before it checked that the worker was the right one | It checks first. A fork of the official worker gets 2 s without activity, as a reader does |
 | The replica could watch and then kill an unrelated process | A fork's parent reaps it at once, while a stopped grandchild keeps its connection open. Its id is then free | The id counts only together with the process's start time |
 

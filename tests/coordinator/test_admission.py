@@ -120,7 +120,7 @@ def test_preloading_and_derivation_wait_for_memory_and_a_cancellation_ends_the_p
 
 @pytest.mark.parametrize(
     ("variable_counts", "site_count", "measured_bytes"),
-    [((40, 100, 55, 85), 500, 1875 << 20), ((300, 240, 120, 180), 40, 1412 << 20), ((700, 1000), 200, 8.2e9)],
+    [((40, 100, 55, 85), 500, 1875 << 20), ((300, 240, 120, 180), 40, 1488 << 20), ((700, 1000), 200, 8.2e9)],
 )
 def test_estimate_covers_the_measured_memory_of_a_worker(variable_counts, site_count, measured_bytes):
     cohorts = [SimpleNamespace(variable_names=range(count)) for count in variable_counts]

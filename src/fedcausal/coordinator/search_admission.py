@@ -12,7 +12,7 @@ from fedcausal.protocol.settings import SearchSettings
 MEMORY_SHARE = 0.6
 # See journal/bugs/search-memory-underestimated.md for these three.
 _WORKER_BYTES = 512 << 20
-_PAIR_BYTES = 14 << 10
+_PAIR_BYTES = 16 << 10
 # For each variable of each cohort: its summaries and its family answers.
 _COHORT_VARIABLE_BYTES = 40 << 10
 

@@ -1,6 +1,5 @@
 """`fedcausal verify`: from the sites' signatures, through the plan and every test, to the published graph."""
 
-import math
 import operator
 import re
 import time
@@ -247,7 +246,7 @@ class _Verifier:
                 self._wait_for_plan = stack.enter_context(plan_check)
             # Only the explanations can use every core, so they yield to the other checks.
             testing, explaining = (
-                stack.enter_context(ForkedMap(operator.call, own_steps, process_count, math.inf, niceness))
+                stack.enter_context(ForkedMap(operator.call, own_steps, process_count, niceness=niceness))
                 for own_steps, niceness in ((test_steps, 0), (explanation_steps, _EXPLANATION_NICENESS))
             )
             checks = [_run_step(name, step) for name, step in steps.items()]
