@@ -147,7 +147,8 @@ class CopyingSite(ScriptedSite):
                     status_code, headers, body = await self.send_attempt(url, method, target, content)
                 self.failed_urls.discard(url)
                 if status_code < 500:
-                    assert status_code < 400, body
+                    # The retry of an offer conflicts with its first attempt.
+                    assert status_code < 400 or status_code == 409, body
                     self.durations[path] = time.monotonic() - started_at
                     return status_code, body
                 next_url = headers.get(LEADER_HEADER.lower(), next_url)
