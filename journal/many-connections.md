@@ -76,5 +76,6 @@ To saturate it, the leader was stopped for 70% of every 50 ms, with 40 variables
 The garbage collector was suspected, and takes 6%. Only the shares above were measured for each change.
 
 **At 30% of a core the collapse remains.** The idle polls and offers of 500 sites need about that much. In one run the summaries advanced steadily, the leader was replaced after 50 s, and the search reached its last phase after 120 s.
-In another, with no limit on the excuse, it stayed and stored about 900 segments in 140 s, so the limit of 20 s was added. Next to try: accept few connections while established ones wait, and let a site keep a request
+In another, with no limit on the excuse, it stayed and stored about 900 segments in 140 s, so the limit of 20 s was added. With it, the leader was replaced during the summaries, no site was recorded as offline, and the graph was published after 118 s.
+Next to try: accept few connections while established ones wait, and let a site keep a request
 while a follower reports that the leader is backlogged. The first would slow a failover, and the second changes the protocol.

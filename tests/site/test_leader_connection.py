@@ -144,7 +144,8 @@ def test_corrupt_response_to_a_heartbeat_is_ignored(replicas):
     assert replicas[0].request_count == 1
 
 
-def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(replicas):
+def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(replicas, monkeypatch):
+    monkeypatch.setattr("fedcausal.transport.connection._UNREACHABLE_DURATION", 1e9)
     leader, follower, _ = replicas
     urls = (leader.url, follower.url)
     credential = Credential("north", "site", "token", "test", urls, AUTHORITY.certificate_pem)
@@ -156,7 +157,7 @@ def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(re
         assert leader.url in connection._list_unreachable_urls()
         leader.update_state(is_paused=False)
         connection.send_heartbeat(b"poll")
-        wait_until(lambda: not connection._list_unreachable_urls())
+        wait_until(lambda: not connection._list_unreachable_urls(), TIMEOUT)
 
 
 def test_timeout_of_a_request_doubles_after_each_one_that_expired(monkeypatch):
