@@ -11,6 +11,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [altered-values](altered-values.md) | Values that an exporting tool has altered |
 | [ambiguous-exports](ambiguous-exports.md) | Damaged exports that equal valid ones |
 | [answer-timing](answer-timing.md) | Keeping the time of an answer from showing a cohort's size |
+| [answer-versions](answer-versions.md) | Answer version 5, and what an upgrade costs a site |
 | [audit-trail](audit-trail.md) | The audit trail |
 | [baseline-hazard](baseline-hazard.md) | A piecewise baseline hazard |
 | [baseline](baseline.md) | Baseline |
@@ -111,6 +112,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [reserved-budget](reserved-budget.md) | A budget that searches cannot destroy |
 | [restore](restore.md) | What a restored cluster may believe |
 | [resumable-uploads](resumable-uploads.md) | Uploads on slow and shared links |
+| [review-of-loosened-checks](review-of-loosened-checks.md) | Review of the checks that were loosened after a failing run |
 | [reviews-of-0.7.0](reviews-of-0.7.0.md) | Independent reviews of release 0.7.0 |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading one replica and one site at a time |
 | [roster-life-cycle](roster-life-cycle.md) | Deciding when a site has failed |
