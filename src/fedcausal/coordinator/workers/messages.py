@@ -181,12 +181,6 @@ class ListSeparations(Message, frozen=True):
     request: SeparationRequest
 
 
-class ConcealGraph(Message, frozen=True):
-    """The result is the graph's document, without the statistics of its withheld sites."""
-
-    graph: GraphReference
-
-
 class LoadGraph(Message, frozen=True):
     """The worker loads what all reads of `graph` share."""
 
@@ -249,7 +243,6 @@ Task = (
     | ExplainPart
     | ListEdges
     | ListSeparations
-    | ConcealGraph
     | LoadGraph
     | ForkReader
     | PresentGraph

@@ -156,8 +156,6 @@ class TaskRunner:
                 count, found_pairs = self._index_separations(graph.digest).find_page(separation_request)
                 concealed = tuple(map(self._get_concealment(graph.roster).conceal_finding, found_pairs))
                 return msgspec.json.encode(SeparationPage(graph.search_id, count, concealed))
-            case messages.ConcealGraph(graph):
-                return encode_graph(self._conceal_graph(graph))
             case messages.LoadGraph() | messages.ForkReader() if task.graph:
                 self._load_shared_data(task.graph)
             case messages.PresentGraph():
