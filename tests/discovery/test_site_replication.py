@@ -378,6 +378,18 @@ def test_family_that_only_sites_without_the_effect_hold_separates_no_edge(slope,
     assert find_errors(case, search_case(case, (40_000,) * 8, seed).graph) == expected
 
 
+def test_common_cause_that_only_one_site_holds_separates_no_stronger_effect():
+    def generate_columns(rng, row_count, site_index):
+        diet = rng.normal(size=row_count)
+        x = add_noise(rng, 0.5 * diet)
+        columns = {"x": x, "y": add_noise(rng, 0.5 * diet + 0.15 * x * (site_index > 0))}
+        return columns | ({} if site_index else {"diet": diet})
+
+    case = Case(generate_columns, "diet>x diet>y x>y")
+
+    assert find_errors(case, search_case(case, (100_000,) * 5).graph) == {"unresolved": ["x-y"]}
+
+
 def test_set_that_cancels_the_mean_of_differing_slopes_separates_no_edge():
     """Without `mediator`, the two paths from `x` to `y` cancel on average, but at no site."""
 

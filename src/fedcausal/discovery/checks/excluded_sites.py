@@ -71,7 +71,7 @@ def find_excluded_dependence(summary: Summary, separation: TestKey) -> Steps[Tes
 def _bound_path(record: Record) -> float:
     """Return the largest effect that the path of `record` could have at other sites."""
     path = max(record.effect + parameters.PRECISION_Z * record.error, record.shown_effect)
-    deviation = math.sqrt(record.heterogeneity) if record.site_count > 1 else 1.0
+    deviation = math.sqrt(record.heterogeneity)
     return path * (1 + min(_MIN_EXCESS_SHARE + _DEVIATION_COUNT * deviation, _MAX_EXCESS_SHARE))
 
 
