@@ -68,3 +68,5 @@ Small studies with differences that this generator lacks still gave false edges:
 Seeds 9101 to 9104 ran again after that commit, in 63 to 75 s. They had 1 false edge of 937, no wrong mark of 1,298 and no `separated` clear edge. Of their 1,015 clear edges, 902 were `adjacent`, against 907 before.
 
 Seeds 9110 to 9112 ran once on commit bedd649a, after the [second round](site-replication.md#second-round). They had no false edge of 680, no wrong mark of 970 and no `separated` clear edge. Of their 691 clear edges, 653 were `adjacent`. Of their 327 `unresolved` pairs, 286 were no edge.
+
+Seeds 9201 to 9205 ran once on commit c9c44a41, after the [third round](site-replication.md#third-round). They had no false edge of 1,143, no wrong mark of 1,664 and no `separated` clear edge. Of their 1,175 clear edges, 1,090 were `adjacent`. Of their 706 `unresolved` pairs, 607 were no edge.

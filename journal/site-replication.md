@@ -133,6 +133,16 @@ The answers and plans of seeds 1-80, 201-310, 401-440 and 501-560 were stored. T
 
 The rule for added neighbours would cost 30 of 5,261 edges in the clinical studies, whose slopes are equal, and remove none there.
 
+| With this round's other fixes | False `adjacent` | Clear `adjacent` | Clear `separated` | Wrong marks |
+|---|---|---|---|---|
+| The 290 tuning studies, before these rules | 27 of 22,006 | 93.1% | 7 of 23,224 | 52 of 29,099 |
+| After | 19 of 21,887 | 92.6% | 7 | 49 of 28,969 |
+| Seeds 701-740, run once on commit c9c44a41 | 2 of 3,088 (0.06%) | 93.3% | 0 of 3,261 | 0 of 4,263 |
+
+Two events do not show that the rate is under 0.1%: their 95% interval is 0.01% to 0.23%. The earlier method did not run on those seeds.
+One joins the date to an event with an effect of 0.018, beside a cause that six sites record. The other has a mismeasured member of its separating set.
+The 22 scripts of small cases and their controls held on three seeds, and so did the checker's seeds 1137 and 1142.
+
 ## What remains
 
 The false edges of the tuning seeds have four causes. A mismeasured variable is in the true separating set, at most of the sites with power. A cause is recorded at two or three sites. A site's own ward effects or date leave more than the lack of fit. Or the order reverses a variable that few sites hold, which also gives most wrong marks.

@@ -20,6 +20,6 @@ The offsets and ramps below have a random size, date and width, at 2 to 6 of 5 t
 | No change of the odds; such an effect needs odds under 0.01 | 1 | 137 | 14 of about 340 |
 | Odds of 1, given the deciding set, unless a family replicates it (chosen) | 1 | 137 | 3 of about 720 |
 
-The remaining offset lies outside the other sites' dates, at half of the sites. It has the distribution of the [effect of a period that they lack](absent-period.md).
+On 300 unused seeds one false edge remained too. Both offsets lie outside the other sites' dates, at half of the sites. That has the distribution of the [effect of a period that they lack](absent-period.md).
 
 **Test.** `test_temporary_offset_at_three_sites_gives_no_edge` in `tests/accuracy/test_site_ranges.py`.

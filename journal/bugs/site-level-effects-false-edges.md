@@ -12,6 +12,6 @@
 
 **At noisy sites.** `--three-sites` still failed on 11 of 100 seeds. A site's damping bias is estimated from its noisy scores, and where that estimate is 0 by chance, the site gets a small error and decides.
 The moment test fits each site's own slopes, and was independent in all 11. So where slopes differ, a family's effect needs a significant moment test, unless the moments allow it and several sites show it.
-That cost 3 of 21,978 true edges in 290 studies of `check_site_differences.py`. In studies with equal slopes it would cost 22 of 5,261, and there the damping has no bias.
+None of 100 unused seeds then fails. That cost 3 of 21,978 true edges in 290 studies of `check_site_differences.py`. In studies with equal slopes it would cost 22 of 5,261, and there the damping has no bias.
 
 **Test.** `test_level_effects_that_differ_between_sites_give_no_edge` and `test_level_effects_that_differ_between_noisy_sites_give_no_edge`.

@@ -23,7 +23,7 @@ So is a family's separation of z from a variable with an effect of over 0.1 in t
 | Only with the sign of the effect | 23 | 57 | 16 |
 | Each end needs its curve from 4.5 errors instead of 3 (chosen) | 26 | Not run | Not run |
 
-With 3 errors, an edge that only passes a step on was `unresolved` in 1 of 16 studies, and with 4.5 in none. The last row also has the noise of answer version 5.
+With 3 errors, an edge that only passes a step on was `unresolved` in 1 of 16 studies, and with 4.5 in none. The last row also has the noise of answer version 5. On two unused seeds it left 23 false edges of 264, and one separated edge.
 
 **Cost.** Up to 0.4 points of the clear edges in the clinical studies. An edge between two effects of a strong U-shape is `unresolved` at sites of 10,000 records, since a wave has the same first three polynomials.
 
