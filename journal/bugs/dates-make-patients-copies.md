@@ -6,6 +6,6 @@
 
 **Cause.** The [check](../repeated-patients.md) needs independent halves. Censoring at the cut-off date makes a follow-up time a function of the index date, and a discharge date nearly is one.
 
-**Fix.** If the export has a date, all dates and follow-up times are in one half. Leaving them out would lose the columns that tell patients apart best. Cost: copies pass if the other half is too coarse, as in a study of dates and a few binary variables.
+**Fix.** If the export has a date, all dates and follow-up times are in one half. Leaving them out would lose the columns that tell patients apart best. A [second criterion](copies-pass-beside-dates.md) finds most copies where the other half is too coarse.
 
 **Test.** `test_columns_that_follow_from_a_date_make_no_copies` in `tests/ingest/test_database_commands.py`, and `tests/cases/clients/index_date_makes_patients_copies.py`.

@@ -8,7 +8,6 @@ With independent halves, the expected number of such pairs is below 1 at any row
 
 import hashlib
 from collections.abc import Collection, Sequence
-from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,13 +21,24 @@ from fedcausal.ingest.validation.record_hashes import build_hash_index, count_oc
 # Fewer evident copies than this count and this share of the records can be chance.
 _MIN_COPY_COUNT = 20
 _MIN_COPY_SHARE = 0.001
+# Beside dates: copies for each record that another matches in all dates and times, and half of the rest.
+_MIN_COPIES_PER_PARTIAL_MATCH = 2
+# Beside dates: records agree by chance in the other variables if a larger share has those values.
+_MAX_UNTIED_VALUE_SHARE = 0.01
 _MIN_DISTINCT_RECORD_COUNT = 20
 _MIN_PATIENT_COUNT = 10
 _MIN_CONSTANT_VARIABLE_COUNT = 4
 
-# Of shape (3, row count): for the whole record, and for each half of its variables.
+# Of shape (hash count, row count). The first hash is of the whole record.
 _Hashes = NDArray[np.uint64]
 _Counts = NDArray[np.int64]
+# The indices of the other hashes. Only records with tied columns have more than `_HALVES`.
+_HALVES = [1, 2]
+# One of these halves has all tied columns.
+_GROUPED_HALVES = [3, 4]
+# Each has the tied columns, and half of the others.
+_EXTENDED_HALVES = [5, 6]
+_UNTIED_COLUMNS = 7
 
 
 class _DistinctTimesTable:
@@ -80,15 +90,30 @@ def check_repeated_records(
     tied_indices = [index for index, name in enumerate(names) if name in tied_names]
     if len(tied_indices) == len(names):
         return
-    probes = _hash_halves(wrap_columns([columns[index] for index in indices]), tied_indices)
+    probes = _hash_records(wrap_columns([columns[index] for index in indices]), tied_indices)
     own_counts = _count_matches(probes, [table], names, tied_indices)
     counts = own_counts + _count_matches(probes, earlier_tables, names, tied_indices)
-    is_isolated = (counts == counts[0]).all(axis=0)
+    is_isolated = counts == counts[0]
+    min_count = max(_MIN_COPY_COUNT, _MIN_COPY_SHARE * counts.shape[1])
+    # Each has a mask of the probes whose copies count, and the least evident number of copies.
+    criteria = [(is_isolated[_HALVES].all(axis=0), min_count)]
+    if tied_indices:
+        # The half without dates can be too coarse to isolate a record. Separated dates give chance copies,
+        # but then at least as many records that agree in the dates and in only one half of the rest.
+        partial_match_count = np.count_nonzero((counts[0] == 1) & (counts[_EXTENDED_HALVES].sum(axis=0) == 3))
+        record_count = sum(item.row_count for item in (table, *earlier_tables))
+        is_rare = counts[_UNTIED_COLUMNS] <= _MAX_UNTIED_VALUE_SHARE * record_count
+        criteria = [
+            (is_isolated[_GROUPED_HALVES].all(axis=0), min_count),
+            (
+                is_isolated[_HALVES + _EXTENDED_HALVES].all(axis=0) & is_rare,
+                max(min_count, _MIN_COPIES_PER_PARTIAL_MATCH * partial_match_count),
+            ),
+        ]
 
     def estimate_copy_count(copy_weights: NDArray) -> int:
-        count = copy_weights[is_isolated].sum()
-        is_evident = count >= max(_MIN_COPY_COUNT, _MIN_COPY_SHARE * len(copy_weights))
-        return round(count * table.row_count / len(copy_weights)) if is_evident else 0
+        evident_counts = (count for mask, limit in criteria if (count := copy_weights[mask].sum()) >= limit)
+        return round(max(evident_counts, default=0) * table.row_count / len(copy_weights))
 
     if copy_count := estimate_copy_count(counts[0] > own_counts[0]):
         raise DataError(
@@ -163,13 +188,24 @@ def _hash_order(column: Column) -> bytes:
     return min(hashlib.sha256(part.tobytes()).digest() for part in (ranks, reverse_ranks))
 
 
-def _hash_halves(block: PackedBlock, tied_indices: Sequence[int] = ()) -> _Hashes:
-    """The columns at `tied_indices` depend on each other, so they count as one continuous variable."""
+def _hash_halves(block: PackedBlock, excluded_indices: Sequence[int] = ()) -> _Hashes:
     # Both halves get the same number of continuous variables, which tell patients apart best.
     ordered = np.argsort(-block.layouts["is_discrete"], kind="stable").tolist()
-    groups = [[index] for index in ordered if index not in tied_indices] + [[*tied_indices]]
-    first, second = (hash_columns(block, [*chain(*groups[half::2])], half) for half in range(2))
+    ordered = [index for index in ordered if index not in excluded_indices]
+    first, second = (hash_columns(block, ordered[half::2], half) for half in range(2))
     return np.stack([first + second, first, second])
+
+
+def _hash_records(block: PackedBlock, tied_indices: Sequence[int]) -> _Hashes:
+    """The columns at `tied_indices` depend on each other."""
+    if not tied_indices:
+        return _hash_halves(block)
+    untied, *halves = _hash_halves(block, tied_indices)
+    tied = hash_columns(block, list(tied_indices), 2)
+    # The tied columns count as the next continuous variable.
+    tied_half = (len(block.layouts) - len(tied_indices)) % 2
+    extended = [half + tied for half in halves]
+    return np.stack([*_hash_halves(block), extended[tied_half], halves[1 - tied_half], *extended, untied])
 
 
 def _count_matches(
@@ -181,7 +217,7 @@ def _count_matches(
     indices = list(map(build_hash_index, keys))
 
     def count_block(block: PackedBlock) -> list[NDArray[np.int32]]:
-        return list(map(count_occurrences, indices, _hash_halves(block, tied_indices)))
+        return list(map(count_occurrences, indices, _hash_records(block, tied_indices)))
 
     totals = [np.zeros(len(key), np.int64) for key in keys]
     for table in tables:
