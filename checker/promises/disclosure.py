@@ -31,6 +31,7 @@ _REQUEST_TYPES: dict[tuple[str, str], Any] = {
     ("POST", messages.LEDGER_PATH): messages.EndorsedLedgerEntry,
     ("POST", messages.WORK_PATH): messages.WorkPoll,
     ("POST", messages.ANSWERS_PATH): messages.Submission,
+    ("POST", messages.PAID_ANSWER_PATH): messages.PaidAnswerRequest,
 }
 # Four bytes would match by chance, so float32 canaries are compared in decoded arrays instead.
 _CANARY_PATTERNS = [CANARY_IDENTIFIER_PREFIX.encode()] + [

@@ -46,6 +46,7 @@ ROUTES_BY_ROLE = {
         "GET /v1/site/ledger",
         "POST /v1/site/ledger",
         "PUT /v1/site/offer",
+        "POST /v1/site/paid-answer",
         "GET /v1/site/study",
         "POST /v1/site/work",
     ],

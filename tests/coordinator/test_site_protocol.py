@@ -21,7 +21,7 @@ from fedcausal.coordinator.state.records import State
 from fedcausal.coordinator.state.site_records import LedgerSegment, SiteState
 from fedcausal.protocol.epochs import Price
 from fedcausal.protocol.errors import AuthorizationError, InputError
-from fedcausal.protocol.queries import CountQuery
+from fedcausal.protocol.queries import COUNT_QUERY_ID, CountQuery
 from fedcausal.queries.registry import get_query_price
 from fedcausal.transport.connection import Connection
 from fedcausal.transport.credentials import create_client_context
@@ -72,6 +72,25 @@ def test_merged_ledger_reads_the_same_from_every_position(cluster, create_site):
     assert site.append_entry(entries[5]) == 204
     submit_answer(site, site.sign_answer(cohort_id, CountQuery(), bodies[CountQuery()]))
     assert get_site_status(cluster, site).noisy_record_count == pytest.approx(10_000, abs=200)
+
+
+def test_paid_answer_returns_only_to_its_site_and_only_with_its_salt(cluster, create_site):
+    site, other_site = create_site(), create_site()
+    site.send_offer()
+    cohort_id, bodies = compute_count_answer(site)
+    answer = site.sign_answer(cohort_id, CountQuery(), bodies[CountQuery()])
+    request = messages.PaidAnswerRequest(cohort_id, COUNT_QUERY_ID, answer.salt)
+
+    def fetch_body(caller, request):
+        response = caller.send_message("POST", messages.PAID_ANSWER_PATH, request)
+        return messages.decode_message(response.content, messages.PaidAnswer).body
+
+    site.charge_answers(cohort_id, bodies)
+    assert fetch_body(site, request) is None
+    submit_answer(site, answer)
+    assert fetch_body(site, request) == bodies[CountQuery()]
+    assert fetch_body(site, replace(request, salt=b"x" * 32)) is None
+    assert fetch_body(other_site, request) is None
 
 
 def test_answer_needs_its_signature_and_its_charge(cluster, create_site):

@@ -3,6 +3,9 @@
 from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
+import pytest
+
+from fedcausal.api.site_messages import PaidAnswer, encode_message
 from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, MomentQuery
 from fedcausal.protocol.roster import MIN_ANSWER_CODE_VERSION
@@ -54,12 +57,28 @@ def test_unpaid_summaries_of_the_earlier_version_are_computed_again(network, coo
     assert has_current_moments(coordinator)
 
 
-def test_lost_answers_of_the_earlier_version_are_never_released_again(network, coordinator):
+def restart_without_earlier_answers(network, coordinator):
     with run_earlier_version():
         pay_for_offer(site := network.create_site(), coordinator)
-    charges = coordinator.all_charges
+    site.stop()
     for path in site.directory.answers_path.parent.glob("answers.sqlite*"):
         path.unlink()
     restart_site(site, coordinator)
-    assert "needs a changed export" in coordinator.request_answers(FIT_QUERIES[:1]).detail
+
+
+def test_lost_answers_of_the_earlier_version_return_from_the_coordinator(network, coordinator):
+    restart_without_earlier_answers(network, coordinator)
+    charge_count = len(coordinator.all_charges)
+    assert list(coordinator.request_answers(FIT_QUERIES[:1])) == [FIT_QUERIES[0]]
+    assert not has_current_moments(coordinator) and len(coordinator.all_charges) == charge_count + 1
+
+
+@pytest.mark.parametrize("is_forged", [False, True], ids=["missing", "forged"])
+def test_lost_answers_of_the_earlier_version_are_never_released_again(network, coordinator, is_forged):
+    restart_without_earlier_answers(network, coordinator)
+    charges = coordinator.all_charges
+    [body] = coordinator.released_bodies[charges[-1].cohort_id, MomentQuery()]
+    response = encode_message(PaidAnswer(body[:-1] + bytes([body[-1] ^ 1]) if is_forged else None))
+    with patch.object(coordinator, "_read_paid_answer", return_value=response):
+        assert "needs a changed export" in coordinator.request_answers(FIT_QUERIES[:1]).detail
     assert coordinator.all_charges == charges

@@ -142,6 +142,8 @@ class FakeCoordinator:
                 response = 200, self._poll_work(decode_message(content, messages.WorkPoll))
             elif url.path == messages.ANSWERS_PATH:
                 response = self._accept_submission(decode_message(content, messages.Submission))
+            elif url.path == messages.PAID_ANSWER_PATH:
+                response = 200, self._read_paid_answer(decode_message(content, messages.PaidAnswerRequest))
             elif method == "GET":
                 response = 200, self._read_ledger(int(parse_qs(url.query)["after"][0]))
             else:
@@ -188,6 +190,15 @@ class FakeCoordinator:
                 entry_format_version=self.entry_format_version,
             )
         )
+
+    def _read_paid_answer(self, request):
+        bodies = (
+            body
+            for (cohort_id, query), bodies in self.released_bodies.items()
+            if (cohort_id, compute_query_id(query)) == (request.cohort_id, request.query_id)
+            for body in bodies
+        )
+        return encode_message(messages.PaidAnswer(next(bodies, None)))
 
     def _append_entry(self, signed_entry):
         if messages.verify_ledger_entry(signed_entry).previous_digest == self._get_head_digest():

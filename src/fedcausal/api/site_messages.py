@@ -13,6 +13,7 @@ MessagePack. Every request is idempotent. Any replica serves a GET; a follower a
     POST LEDGER_PATH   SignedLedgerEntry     -> 204 once committed, or 409
     POST WORK_PATH     WorkPoll              -> WorkUpdate
     POST ANSWERS_PATH  Submission            -> 204 once the answers are committed
+    POST PAID_ANSWER_PATH  PaidAnswerRequest -> PaidAnswer
 
 A large body is sent in chunks, each to the usual path with an UploadChunk as its query string. The response
 is 202 with an UploadReceipt until the leader has the whole body, and then the usual one.
@@ -46,6 +47,7 @@ HISTORY_PATH = "/v1/site/history"
 LEDGER_PATH = "/v1/site/ledger"
 WORK_PATH = "/v1/site/work"
 ANSWERS_PATH = "/v1/site/answers"
+PAID_ANSWER_PATH = "/v1/site/paid-answer"
 CONTENT_TYPE = "application/msgpack"
 
 # Versions 1 and 2 precede epochs: their charges have only a rho. Releases without epochs refuse this one.
@@ -534,6 +536,19 @@ class Submission(msgspec.Struct, frozen=True):
 
     answers: Annotated[tuple[ChargedAnswer, ...], Meta(max_length=MAX_BATCH_QUERY_COUNT)] = ()
     refusals: Annotated[tuple[Refusal, ...], Meta(max_length=MAX_HELD_BATCH_COUNT)] = ()
+
+
+class PaidAnswerRequest(msgspec.Struct, frozen=True):
+    """`salt` opens the ledger's commitment, so the site's token without its secret reads no answer."""
+
+    cohort_id: _Identifier
+    query_id: _Identifier
+    salt: _Bytes32
+
+
+class PaidAnswer(msgspec.Struct, frozen=True):
+    # None if it is not stored, if the salt is wrong, or if it exceeds MAX_HISTORY_BYTES.
+    body: bytes | None = None
 
 
 class _RawChargedAnswer(msgspec.Struct):

@@ -143,3 +143,10 @@ async def poll_work(context: Context, poll: messages.WorkPoll) -> messages.WorkU
 )
 async def record_submission(context: Context, submission: messages.Submission) -> None:
     await context.node.get_leader().site_service.record_submission(context.caller, submission)
+
+
+@router.serve(
+    _define_endpoint("POST", messages.PAID_ANSWER_PATH, messages.PaidAnswerRequest), Consistency.LEADER
+)
+async def read_paid_answer(context: Context, request: messages.PaidAnswerRequest) -> messages.PaidAnswer:
+    return await context.node.get_leader().site_service.read_paid_answer(context.caller, request)

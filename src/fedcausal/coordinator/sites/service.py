@@ -13,11 +13,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedcausal.api.site_messages import (
+    MAX_HISTORY_BYTES,
     ChargedAnswer,
     EndorsedLedgerEntry,
     HistoryUpdate,
     Offer,
     OrderedOffer,
+    PaidAnswer,
+    PaidAnswerRequest,
     Requester,
     Submission,
     WorkPoll,
@@ -49,7 +52,7 @@ from fedcausal.coordinator.state.commands.sites import (
 from fedcausal.coordinator.state.site_records import HistoryState, OfferState, SiteState
 from fedcausal.coordinator.state.store import ChangeSignal, Writer
 from fedcausal.coordinator.storage.answer_index import AnswerIndex
-from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
+from fedcausal.coordinator.storage.answer_segments import decode_answer_bodies, encode_answer_segment
 from fedcausal.coordinator.storage.cache import AsyncCache
 from fedcausal.protocol.answers import ANSWER_FORMAT_VERSION, SignedAnswer, encode_signed_content
 from fedcausal.protocol.dictionary import Dictionary
@@ -269,6 +272,19 @@ class SiteService:
             if refusal.reason == "too_few_records" and refused_cohort_id:
                 await self._writer.commit(RecordTooFewRecords(site, refused_cohort_id))
             queue.record_refusal(refusal.batch_id, refusal.reason, refusal.detail, self.clock.get_time())
+
+    async def read_paid_answer(self, site: str, request: PaidAnswerRequest) -> PaidAnswer:
+        key = request.cohort_id, request.query_id
+        if request.cohort_id not in self._store.state.sites[site].cohorts:
+            return PaidAnswer()
+        digests, missing = await self._answer_index.find_answers(site, request.cohort_id, [request.query_id])
+        if missing:
+            return PaidAnswer()
+        body = decode_answer_bodies(await self._store.log.read_segment(digests[0]))[request.query_id].body
+        commitment = (await self._ledgers.find_commitments(site, [key])).get(key)
+        if len(body) > MAX_HISTORY_BYTES or commitment != compute_answer_commitment(request.salt, body):
+            return PaidAnswer()
+        return PaidAnswer(body)
 
     async def _record_answers(self, site: str, cohort_id: str, answers: Sequence[ChargedAnswer]) -> None:
         public_key = get_cohort(self._store.state.sites[site], cohort_id).public_key

@@ -117,6 +117,11 @@ class AnswerComputer:
     def discard_bodies(self, authority: Authority, cohort_id: str) -> None:
         self._store.retain_cohorts(authority.list_cohort_ids() - {cohort_id})
 
+    def replace_bodies(self, authority: Authority, cohort_id: str, bodies: Mapping[str, bytes]) -> None:
+        """Keep only `bodies`, by query id, of the cohort's answers."""
+        self.discard_bodies(authority, cohort_id)
+        self._store.put_bodies(cohort_id, bodies)
+
     def _get_stored_bodies(self, cohort_id: str, query_ids: Collection[str]) -> dict[str, bytes]:
         paid_ids = {item for item in query_ids if self._chain.get_commitment(cohort_id, item)}
         return self._store.get_bodies(cohort_id, query_ids, paid_ids)

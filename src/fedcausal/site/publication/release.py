@@ -3,12 +3,19 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from fedcausal.api.site_messages import ChargedAnswer, Requester, WorkBatch, compute_answer_commitment
+from fedcausal.api.site_messages import (
+    ChargedAnswer,
+    PaidAnswerRequest,
+    Requester,
+    WorkBatch,
+    compute_answer_commitment,
+)
 from fedcausal.privacy.keys import SiteKeys
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.answers import AnswerKey, SignedAnswer, encode_signed_content
+from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.queries import CountQuery, Query, compute_query_id
+from fedcausal.protocol.queries import CountQuery, MarginalQuery, MomentQuery, Query, compute_query_id
 from fedcausal.queries.registry import get_query_price, get_query_purpose, validate_query
 from fedcausal.site.publication.answering import add_prerequisites
 from fedcausal.site.publication.authorization import (
@@ -25,6 +32,8 @@ from fedcausal.transport.credentials import sign_content
 
 # A batch's answers are in memory together. A search asks for at most three at once.
 MAX_DISTINCT_QUERY_COUNT = 32
+# The prerequisites that answer version 4 computed otherwise, and an array that its answers lack.
+_ADDED_ARRAY_NAMES: dict[Query, str] = {MarginalQuery(): "has_few_values", MomentQuery(): "mask_noise_ratios"}
 
 
 @dataclass(frozen=True)
@@ -78,6 +87,31 @@ class Releaser:
             for query, body in bodies.items()
         }
         return ComputedBatch(batch, {query: requests[query] for query in bodies}, bodies, commitments)
+
+    def restore_earlier_answers(
+        self, computed: ComputedBatch, fetch_body: Callable[[PaidAnswerRequest], bytes | None]
+    ) -> bool:
+        """Store the coordinator's copies of lost prerequisites that an earlier answer version computed.
+
+        Return whether the batch must be computed again. The ledger's commitment authenticates a copy. One of
+        the current version is not used, because a recomputation that differs from it shows a faulty machine.
+        """
+        cohort_id, kept, restored = computed.batch.cohort_id, {}, {}
+        for query, request in computed.requests.items():
+            query_id = request.query_id
+            commitment = self._ledger.chain.get_commitment(cohort_id, query_id)
+            if commitment == computed.commitments[query_id]:
+                kept[query_id] = computed.bodies[query]
+            elif commitment and query in _ADDED_ARRAY_NAMES:
+                salt = self._keys.derive_salt(cohort_id, query_id)
+                body = fetch_body(PaidAnswerRequest(cohort_id, query_id, salt))
+                is_authentic = body and compute_answer_commitment(salt, body) == commitment
+                if body and is_authentic and _ADDED_ARRAY_NAMES[query] not in decode_arrays(body):
+                    restored[query_id] = body
+        if restored:
+            # The other bodies may derive from the recomputed prerequisites.
+            self._computer.replace_bodies(self._get_authority(), cohort_id, kept | restored)
+        return bool(restored)
 
     def release_batch(self, computed: ComputedBatch) -> list[ChargedAnswer]:
         """Return the answers once every charge is durable on the replicas and in the local ledger."""

@@ -264,8 +264,12 @@ class SiteAgent:
 
     def _compute_batch(self, batch: WorkBatch) -> ComputedBatch:
         try:
-            return self._releaser.compute_batch(batch)
-        except RefusalError:
+            computed = self._releaser.compute_batch(batch)
+            restore_answers = partial(
+                self._releaser.restore_earlier_answers, computed, self._link.fetch_paid_answer
+            )
+            return self._releaser.compute_batch(batch) if self._retry_request(restore_answers) else computed
+        except (RefusalError, _StoppedError):
             raise
         except Exception as error:
             # A refresh may have deleted the cohort during the pass.

@@ -188,6 +188,10 @@ class CoordinatorLink:
         """`check_consent` can end a long upload by raising."""
         self._send_message("POST", messages.ANSWERS_PATH, submission, check_consent)
 
+    def fetch_paid_answer(self, request: messages.PaidAnswerRequest) -> bytes | None:
+        _, content = self._send_message("POST", messages.PAID_ANSWER_PATH, request)
+        return messages.decode_message(content, messages.PaidAnswer).body
+
     def _send_message(
         self,
         method: str,
