@@ -16,7 +16,7 @@ It would have left every search until the next period, which can be a year, unle
 
 The answers describe themselves: one of version 4 lacks `has_few_values` or `mask_noise_ratios`, and is read as before. A site computes its summaries ahead, so the store's checksum covers the version, and an earlier version's body is used only if it is paid.
 
-**The cost.** A site that loses its stored answers cannot compute those of version 4 again. Searches still use the coordinator's copies. Fits omit the site until its next changed export. The answers of version 4 keep their faults until then too.
+**The cost.** A site that loses its stored answers cannot compute those of version 4 again, so it [downloads them](bugs/lost-answers-of-version-4-strand-a-site.md). The answers of version 4 keep their faults until then too.
 
 ## The upgrade on real processes
 
@@ -120,6 +120,6 @@ The changed noise failed tests that passed only with some draws, also in version
 | `test_each_level_of_by_has_its_effect_and_a_test_of_interaction` | 12 of 12 | 11 of 12 | 4 seeds |
 | `test_noise_of_many_covariates_does_not_inflate_a_slope` | 9 of 10 | 8 of 10 | 4 seeds |
 | `test_default_share_is_the_least_that_reaches_the_width` | Not measured | At least 3 of 4 | 4 seeds |
-| `test_hazard_ratio_does_not_depend_on_the_baseline`, rising | 11 of 12 | 8 of 12 | The same seed and limits at 24 sites |
+| `test_hazard_ratio_does_not_depend_on_the_baseline`, rising | 11 of 12 | 8 of 12 | The same seed and limits at 24 sites, and the median margin of 5 seeds at 4, where the first has 0.159 against the limit of 0.15 |
 
 The rates for registry 60, score 217 and the hazard ratio in version 4 are those of version 5 with the earlier family floor.

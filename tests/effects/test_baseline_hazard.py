@@ -26,8 +26,7 @@ BASELINES = {
 }
 
 
-@pytest.mark.parametrize("name", BASELINES)
-def test_hazard_ratio_does_not_depend_on_the_baseline(name):
+def fit_baseline_study(name, **options):
     def draw_columns(rng):
         age = rng.normal(size=ROW_COUNT)
         drug = draw_binary(rng, 0.6 * age - 0.5)
@@ -35,10 +34,23 @@ def test_hazard_ratio_does_not_depend_on_the_baseline(name):
         times = BASELINES[name](rng.exponential(12 / np.exp(0.5 * age + math.log(0.75) * drug)), rng)
         return {"age": age, "drug": drug, "stroke": times < years, "years": np.minimum(times, years)}
 
+    study = create_study(draw_columns, follow_ups=[FollowUp("stroke", "years", 5.0)], **options)
+    return study, run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
+
+
+def test_rising_baseline_keeps_its_margin_at_4_sites():
+    margins = []
+    for seed in range(1, 6):
+        [effect] = fit_baseline_study("rising", site_count=4, seed=seed)[1].result.effects
+        check_estimate(effect, math.log(0.75), max_error=math.inf, max_margin=math.inf)
+        margins.append(math.log(effect.combined.upper / effect.combined.lower) / 2)
+    assert np.median(margins) < 0.15, margins
+
+
+@pytest.mark.parametrize("name", BASELINES)
+def test_hazard_ratio_does_not_depend_on_the_baseline(name):
     # A rising baseline has the fewest events. At 4 sites, `max_error` is only 1.5 deviations of its estimate.
-    site_count = 24 if name == "rising" else 4
-    study = create_study(draw_columns, site_count=site_count, follow_ups=[FollowUp("stroke", "years", 5.0)])
-    fit = run_fit(study.plan_fits("drug", "stroke", ["age"])[0], study.sites)
+    study, fit = fit_baseline_study(name, site_count=24 if name == "rising" else 4)
     check_estimate(fit.result.effects[0], math.log(0.75), max_error=0.05, max_margin=0.15)
     assert name != "constant" or fit.rounds[-1].baselines[0].degree == 2
     assert len(fit.rounds[-1].baselines[0].tied_times) == 1

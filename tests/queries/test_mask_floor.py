@@ -9,6 +9,7 @@ from fedcausal.protocol.dictionary import Subgroup, Variable, build_dictionary
 from fedcausal.protocol.roster import NoisePlan
 from fedcausal.queries.profile.answer import COSINE_UNIT, FREQUENCY_COUNTS, get_cosine_basis
 from tests.queries.replay import answer_summaries, compare_stages
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 PLAN = NoisePlan(0.125, 10, 0.625)
 
@@ -44,6 +45,29 @@ def test_records_that_lack_two_panels_keep_the_floor(is_declared):
     products = answer["gram"][second * (second + 1) // 2 + first]
     assert answer["mask_kinds"][: 2 * item_count].all()
     assert products.size / products.var() <= get_max_precision("moments")
+
+
+@mark_open_bug("the marginals repeat a subgroup's count for each of its variables")
+def test_records_between_two_nested_subgroups_keep_the_share_of_the_marginals():
+    """The difference of the subgroups' mean missing counts estimates the 5 records of stage 1."""
+    generator, item_count, row_count = np.random.default_rng(0), 30, 20_000
+    stages = np.repeat(np.arange(3, dtype=np.uint8), [8000, 5, row_count - 8005])
+    subgroups = [
+        Subgroup(f"{prefix}{index:02}", "stage", levels)
+        for prefix, levels in (("a", ("1", "2")), ("b", ("2",)))
+        for index in range(item_count)
+    ]
+    columns = {item.name: (generator.random(row_count) < 0.5).astype(np.uint8) for item in subgroups}
+    variables = [Variable(name, "binary", ("0", "1")) for name in columns]
+    variables.append(Variable("stage", "categorical", ("0", "1", "2")))
+    table = MemoryTable(columns | {"stage": stages})
+    answer = answer_summaries(table, build_dictionary(variables, subgroups=subgroups), PLAN)["marginals"]
+    missing_counts = answer["missing_counts"][: 2 * item_count].reshape(2, item_count)
+    assert missing_counts.all()
+    precision = item_count / missing_counts.var(axis=1, ddof=1).sum()
+    assert precision <= 1 / PLAN.min_record_count**2
+    ratio = precision / get_max_precision("marginals")
+    check_promise(ratio <= 1, f"the count has {ratio:.1f} times the share of the marginals")
 
 
 @pytest.mark.parametrize("owner_count", [1, 8])
