@@ -25,7 +25,7 @@ In 591 of them a variable got the tied count. No stage exceeded its stated sensi
 | More noise never lowers the protection | Holds for masks, selectors, owners and few values. It does not hold for copies of a variable, which are still found only by a significant product |
 | The profiles' unit covers a move between any two bins | Holds on reading |
 | A family's two changes of one sum add as (u + v)² | The added product is right in form. I did not derive the bounds on u and v, which `docs/privacy.md` states as tested and not proved |
-| Each round keeps its share | **Fails for the marginals.** [Two nested subgroups](bugs/marginals-repeat-a-subgroup-count.md) of 30 variables get 11 times that round's share, which is the whole export's. The limit on the histograms' rho keeps the deviation at 10.6 or more from that round alone, but leaves little or nothing for the others. `docs/privacy.md` did not list the exception, and now does |
+| Each round keeps its share | **Fails for the marginals.** [Two nested subgroups](bugs/marginals-repeat-a-subgroup-count.md) of 30 variables get 11 times that round's share, which is the whole export's. The limit on the histograms' rho keeps that deviation at 10.6 or more from that round alone, but leaves little or nothing for the others. By calculation, two sets of 30 near copies get 9.5 in `fedcausal run`. `docs/privacy.md` did not list the exception, and now does |
 
 A cohort whose marginals are of version 4 has no `has_few_values`, so its new family answers miss those cells too. That is now listed as well.
 
