@@ -38,13 +38,16 @@ The ledger's commitment admits one body for each cohort and query. So one query 
 | Summaries that version 4 computed but never paid for | Computed again. They never left the site | Reading, and a test |
 | An old site directory | The ledger is caught up before the store is read, so no paid body is overwritten | Reading |
 | A paid answer of version 4 at the coordinator | Each missing array defaults to the noise that the answer had | Reading |
-| Upgrade from 0.11.0, then a lost site directory | **[The site left every search](bugs/lost-answers-of-version-4-strand-a-site.md)** if it still owed a round. Fixed | Real processes |
+| Upgrade from 0.10.0 or 0.11.0, then a lost site directory | **[The site left every search](bugs/lost-answers-of-version-4-strand-a-site.md)** if it still owed a round. Fixed | Real processes |
+| The same from 0.11.0 with the fix, a population and a further study, and the leader killed during each fit | Equal adjacent edges and noisy counts, and no charge for the searches. The site answered all three fits, each charged once | Real processes |
 | A cluster restore and a lost ledger, with a population and a further study | All three cohorts kept their ids, prices and noisy counts | Real processes |
-| The same across the upgrade | The lost answers are deducted and charged again, so the budget holds. A stage whose sums or scale changed gets a second draw, which the epoch's floor does not count | Reading |
+| A restore and a lost ledger across the upgrade | The lost answers are deducted and charged again, so the budget holds. A stage whose sums or scale changed gets a second draw, which the epoch's floor does not count | Reading |
 | The site and the coordinator both lack an answer of version 4, but the ledger has its charge | The site refuses the cohort until a changed export, and `site status` does not say so | Reading |
 | New budget options between `confirm-spending` and the next search | The export looks unreleased, so it gets a new price and new noise, and is charged. A charged population prevents that | Reading; the exception on real processes |
 
 After a retraction, `site approve` excluded a variable and a population, raised the minimum, and withheld the evidence of both studies. It refused to add a variable.
+
+All 24 cases of the group `privacy`, and their 24 controls, exited with 0 before the fix above. `joint_missing_values_break_noise_floor.py` still prints deviations of about 6, because it does not read `mask_noise_ratios`. Its estimates had root mean square errors of 26 to 44.
 
 ## The seeded tests
 
