@@ -159,8 +159,9 @@ def reference_command(
             display.show_progress(SearchProgress("answers"))
             is_derivable = all(item.is_derivable for item in roster.plan_rounds.values())
             stored_plan = None if is_derivable else local_graph.inspector.source
+            answers = local_graph.iterate_answers()
             result = run_roster_reference(
-                roster, base, exports, seed, settings, report_progress, threads, stored_plan
+                roster, base, exports, seed, settings, report_progress, threads, stored_plan, answers
             )
         else:
             display.show_progress(SearchProgress("answers"))

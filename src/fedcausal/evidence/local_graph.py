@@ -1,11 +1,12 @@
 """A graph on disk: graph.json, evidence.zip, or an output directory with both."""
 
+from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from fedcausal.effects.fit_records import Fit
-from fedcausal.evidence.bundle.archive import GRAPH_NAME, BundleReader
+from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, GRAPH_NAME, BundleReader
 from fedcausal.evidence.concealment import Concealment
 from fedcausal.evidence.explanation.explainer import Explanation, PairExplainer
 from fedcausal.evidence.explanation.published import (
@@ -14,6 +15,7 @@ from fedcausal.evidence.explanation.published import (
     read_bundled_explanations,
 )
 from fedcausal.evidence.releases import is_recomputable
+from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
 from fedcausal.protocol.graph_document import GraphDocument, decode_graph
@@ -80,6 +82,13 @@ class LocalGraph:
         return create_explainer(
             self.document, None, self.withheld_sites, self.roster, self.fits, self.explanations
         )
+
+    def iterate_answers(self) -> Iterator[tuple[AnswerKey, bytes]]:
+        """Yield the key and body of each answer in the bundle, if there is one."""
+        if self.bundle_path:
+            with BundleReader(self.bundle_path) as bundle:
+                for name in bundle.list_members(ANSWER_PREFIX):
+                    yield from ((answer.key, answer.body) for answer in bundle.read_answers(name))
 
     def explain_pair(self, x: str, y: str) -> Explanation:
         """A published explanation needs neither the answers nor the kernels."""

@@ -1,6 +1,6 @@
 """The reference for a published roster, whose sites can have additions, or have left since its plan."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache
@@ -120,16 +120,20 @@ def run_roster_reference(
     report_progress: ProgressCallback | None = None,
     thread_count: int | None = None,
     stored_plan: PlanSource | None = None,
+    published_answers: Iterable[tuple[AnswerKey, bytes]] = (),
 ) -> ReferenceResult:
     """Recompute every answer and plan round of `roster` from the records, and search it.
 
-    The rounds that an earlier release derived come from `stored_plan`.
+    The rounds that an earlier release derived come from `stored_plan`. Its answers stay in use after an
+    upgrade, and the roster does not show that, so a differing graph is checked against `published_answers`.
     """
     check_recomputable(roster)
     source = _RosterInputs(roster, exports, seed, thread_count or count_usable_cores(), stored_plan)
     inspector = Inspector(roster, source, DecidedTests(), source.thread_count, cache=source.engines)
     settings, waiting = settings or published.settings, read_waiting_records(published)
     graph = build_graph(inspector, published.excluded_sites, settings, report_progress, waiting)
+    if graph != published:
+        source.check_answers(published_answers)
     return ReferenceResult(graph, inspector)
 
 
@@ -168,6 +172,16 @@ class _RosterInputs:
 
     def get_round_content(self, plan_round: PlanRound) -> RoundContent:
         return self._contents[plan_round.content_digest]
+
+    def check_answers(self, answers: Iterable[tuple[AnswerKey, bytes]]) -> None:
+        """Raise InputError if one of `answers` was recomputed with another body."""
+        for key, body in answers:
+            if self._bodies.get((key.site, key.cohort_id), {}).get(key.query, body) != body:
+                raise InputError(
+                    f"this release computes other answers for site {key.site!r} than the bundle holds, so "
+                    "the reference cannot equal the graph. A site keeps the answers of an earlier release "
+                    "until its next changed export; until then, check the graph with `fedcausal verify`"
+                )
 
     def get_answers(self, keys: Sequence[AnswerKey]) -> list[Arrays]:
         def compute_bodies(cohort_key: tuple[str, str]) -> None:
