@@ -2,22 +2,24 @@
 
 from datetime import date
 
+import numpy as np
 import pytest
 
 from fedcausal.ingest.table import MemoryTable
-from testbed.accuracy_harness import build_study, find_errors
+from testbed.accuracy_cases import add_noise
+from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
-from tests.discovery.test_plan_histories import CASE
+from tests.discovery.test_plan_histories import CASE, OWN_CAUSES
 
 ROW_COUNTS = (230_000, *[40_000] * 7)
 
 
-def search_after_refresh(change_columns):
-    dictionary, tables = build_study(CASE, ROW_COUNTS, 1)
+def search_after_refresh(change_columns, case=CASE):
+    dictionary, tables = build_study(case, ROW_COUNTS, 1)
     columns = dict(tables["site00"].columns)
     history = PlanHistory(dictionary, tables | {"site00": MemoryTable(columns | change_columns(columns))})
     plan, history.today = history.collect_roster().plan, date(2028, 1, 20)
-    history.refresh_export("site00", build_study(CASE, ROW_COUNTS[:1], 2)[1]["site00"])
+    history.refresh_export("site00", build_study(case, ROW_COUNTS[:1], 2)[1]["site00"])
     graph = history.search_graph()
     assert history.roster.plan == plan
     return graph
@@ -37,3 +39,31 @@ def test_families_from_a_wrong_export_confirm_no_false_edge(change_columns):
 
 def test_refresh_with_the_same_slopes_loses_no_edge():
     assert find_errors(CASE, search_after_refresh(lambda _: {})) == {}
+
+
+def create_categorical_case(activities):
+    """`activities` has the effect of each level of `genotype`."""
+
+    def generate_columns(rng, row_count, site_index):
+        shares = 1 / np.arange(4, 4 + len(activities))
+        genotype = rng.choice(len(activities), row_count, p=shares / shares.sum())
+        age, activity = rng.normal(size=row_count), np.array(activities)[genotype]
+        columns = {"age": age, "genotype": genotype}
+        for effect, cause in OWN_CAUSES.items():
+            columns[cause] = rng.normal(size=row_count)
+            columns[effect] = add_noise(rng, 0.4 * age + (0.3 + 0.6 * age) * activity + 0.5 * columns[cause])
+        return columns
+
+    edges = CASE.edges.replace("female", "genotype")
+    return Case(generate_columns, edges, {"genotype": ("categorical", len(activities))})
+
+
+@pytest.mark.parametrize(
+    ("activities", "wrong_levels"),
+    [((0, 0.7, -0.7), (0, 2, 1)), ((0.3, 0.8, -0.9, 0.2, -0.5, 0), (5, 4, 3, 2, 1, 0))],
+)
+def test_contrasts_from_a_wrong_export_confirm_no_false_edge(activities, wrong_levels):
+    case, levels = create_categorical_case(activities), np.array(wrong_levels, np.uint8)
+    graph = search_after_refresh(lambda columns: {"genotype": levels[columns["genotype"]]}, case)
+    assert find_errors(case, graph).keys() <= {"unresolved"}
+    assert find_errors(case, search_after_refresh(lambda _: {}, case)) == {}

@@ -7,6 +7,7 @@ population keeps them, and the correction of a wrong export does not. See journa
 import math
 from collections.abc import Iterator, Mapping
 from concurrent.futures import Executor
+from typing import cast
 
 import numpy as np
 
@@ -19,11 +20,16 @@ from fedcausal.independence.family.answered_rounds import PlanOrders
 from fedcausal.independence.family.design import RoundDesign
 from fedcausal.independence.family.terms import FeatureId
 from fedcausal.independence.family.tester import Tester
+from fedcausal.independence.moment.bases import Basis
+from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.numerics.linear_algebra import multiply
+from fedcausal.numerics.linear_algebra import multiply, orthonormalize_rows
+from fedcausal.protocol.family_queries import Levels
 
 # Of the deviation of a family's change in prediction, relative to that of its response.
 _MIN_CHANGE = 0.04
+# Of two contrasts whose products with another variable remove about the same confounding.
+_MIN_CONTRAST_CORRELATION = 0.95
 
 
 def find_changed_variables(
@@ -40,6 +46,18 @@ def find_changed_variables(
         for index, design in designs.items()
         if (variables := frozenset(_list_changed_variables(tester, knowledge, design, pool)))
     }
+
+
+def has_changed_contrast(tester: Tester, regression_index: int, variable: int) -> bool:
+    """Return whether a categorical member's first contrast, which its products have, is not the roster's."""
+    if not tester.summary.is_categorical(variable):
+        return False
+    index, design = int(tester.variables[variable]), tester.coverage.rounds[regression_index].design
+    bases = (family.bases[index] for group in design.families for family in group if index in family.bases)
+    if (basis := next(bases, None)) is None:
+        return False
+    correlations = _correlate_contrasts(tester.summary.bases[variable], basis)
+    return bool(abs(correlations[0, 0]) < _MIN_CONTRAST_CORRELATION)
 
 
 def _list_changed_variables(
@@ -62,24 +80,53 @@ def _list_changed_variables(
             earlier = parents[child].intersection(order[: order.index(child)])
             members |= earlier.difference(map(positions.get, regression.members))
         slopes = {
-            positions[term[0].variable]: value
+            FeatureId(positions[term[0].variable], term[0].position): value
             for term, value in zip(family.terms, family.coefficients.tolist(), strict=True)
-            if len(term) == 1 and term[0].position == 0 and term[0].variable in regression.members
+            if len(term) == 1 and term[0].variable in regression.members
         }
-        if _has_changed(tester.summary, child, members, slopes):
+        bases = {positions[item]: family.bases[item] for item in regression.members & family.variables}
+        if _has_changed(tester.summary, child, members, slopes, bases):
             yield from (child, *members)
 
 
-def _has_changed(summary: Summary, child: int, members: frozenset[int], slopes: Mapping[int, float]) -> bool:
-    """`slopes` are of first features. The contrasts of a categorical variable differ between summaries."""
-    compared = [item for item in sorted(members) if not summary.is_categorical(item)]
-    if summary.is_categorical(child) or not compared:
+def _has_changed(
+    summary: Summary,
+    child: int,
+    members: frozenset[int],
+    slopes: Mapping[FeatureId, float],
+    bases: Mapping[int, Basis],
+) -> bool:
+    """`slopes` are the plan's, on the features of its `bases`."""
+    if summary.is_categorical(child) or not members:
         return False
     current = estimate_coefficients(summary, FeatureId(child, 0), members, ())
-    changes = np.array([current[FeatureId(item, 0),] - slopes.get(item, 0.0) for item in compared])
     starts, matrix, errors = summary.correlations
-    rows, deviation = starts[compared], summary.deviations[child]
-    variance = math.fsum(changes * multiply(matrix[np.ix_(rows, rows)], changes)) * deviation * deviation
+    rows, changes = list[int](), list[float]()
+    for member in sorted(members):
+        is_categorical = summary.is_categorical(member)
+        own_rows = summary.list_rows([member])[: None if is_categorical else 1]
+        new = np.array([current[FeatureId(member, position),] for position in range(len(own_rows))])
+        old = np.array([slopes.get(FeatureId(member, 0), 0.0)])
+        if is_categorical and member in bases:
+            # Each summary has its own contrasts.
+            correlations = _correlate_contrasts(summary.bases[member], bases[member])
+            features = (FeatureId(member, position) for position in range(correlations.shape[1]))
+            old = multiply(correlations, np.array([slopes.get(feature, 0.0) for feature in features]))
+        changes += (new - old[: len(new)]).tolist()
+        rows += own_rows
+    deviation, vector = summary.deviations[child], np.array(changes)
+    variance = math.fsum(vector * multiply(matrix[np.ix_(rows, rows)], vector)) * deviation * deviation
     # The sources' estimates had about the same errors.
     noise_variance = 2 * math.fsum(errors[starts[child], rows] ** 2)
     return bool(variance > _MIN_CHANGE**2 + parameters.INDEPENDENT_Z**2 * noise_variance)
+
+
+def _correlate_contrasts(new: Basis, old: Basis) -> Floats:
+    """Return the correlations of the contrasts of `new`, in rows, with those of `old`."""
+    new_values, old_values = (
+        np.array([cast(Levels, feature).values for feature in basis.features]) for basis in (new, old)
+    )
+    # These are the levels' shares, if the orthonormal basis is complete.
+    weights = 1 / (1 + (new_values * new_values).sum(axis=0))
+    centered = orthonormalize_rows(np.vstack([np.ones(len(weights)), new_values]) * np.sqrt(weights))
+    return multiply(centered[1:], (old_values * np.sqrt(weights)).T)

@@ -6,6 +6,7 @@ from itertools import combinations
 
 from fedcausal.discovery.checks.finding import Finding, UnresolvedReason
 from fedcausal.discovery.checks.separations import find_separating_challenge
+from fedcausal.discovery.outdated_plans import has_changed_contrast
 from fedcausal.discovery.skeleton.evidence import Evidence
 from fedcausal.discovery.skeleton.reversals import are_outcomes, needs_reversal
 from fedcausal.discovery.skeleton.term_budget import compute_term_budget, estimate_term_count
@@ -138,8 +139,12 @@ def _list_common_causes(evidence: Evidence, test: Test) -> list[int]:
 
 def _has_main_products(evidence: Evidence, index: int, causes: Sequence[int]) -> bool:
     """Return whether the regression has the products of `causes` that the roster's own sites would choose."""
-    products = {frozenset(item.variable for item in term) for term in evidence.tester.get_term_effects(index)}
-    return products.issuperset(map(frozenset, combinations(causes[:_MAX_FACTOR_COUNT], 2)))
+    tester = evidence.tester
+    products = {frozenset(item.variable for item in term) for term in tester.get_term_effects(index)}
+    return all(
+        frozenset(pair) in products and not any(has_changed_contrast(tester, index, item) for item in pair)
+        for pair in combinations(causes[:_MAX_FACTOR_COUNT], 2)
+    )
 
 
 def _may_share_product(evidence: Evidence, test: Test, outdated: Set[int]) -> bool:
