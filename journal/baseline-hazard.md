@@ -89,6 +89,18 @@ Six sites of 50,000 or 200,000 records, an event of about 8%, and shorter follow
 
 The last row stays open. The first round has no further term, and a wave finds only the period that it has.
 
+An independent test, by a model, found two more cases. The first version probed only units that nearly divide the horizon, and decided once for all sites, so it tied the exact times of a minority.
+Other units now take the spare probes. Each cohort's own wave decides, with the pooled share as its prior. The errors below are against Cox's estimate, at 6 sites of 100,000 records, on 2 or 3 seeds.
+
+| Times | 0.11.0 | First version | Now |
+|---|---|---|---|
+| Weeks, horizon of 30 days | 0.17 to 0.20 | 0.09 to 0.11 | Under 0.01 |
+| Weeks, horizon of 180 days | 0.03 | 0.04 to 0.05 | Up to 0.01 |
+| Years at 2 of 6 sites | 0.05 | 0.05 | Up to 0.01 |
+| Years at 4 of 6 sites | 0.09, or no result | -0.06 to -0.13 | Up to 0.01 |
+| Years, horizon of 1,000 days | No result | No result | 0.01 to 0.03, at margins of about 0.03 |
+| Weeks, horizon of 60 days | 0.08 | 0.07 to 0.09 | The same: 1, 12 and 30 take the probes |
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.

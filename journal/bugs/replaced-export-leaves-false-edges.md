@@ -7,6 +7,7 @@
 **Cause.** The wrong export had chosen the plan's order and products. `has_lost_sources` compares the names of sites, so the search trusted that plan as if its sources were in service.
 
 **Fix.** If the roster lacks a source cohort, `discovery/outdated_plans.py` compares the plan's slopes with the roster's. Where they differ, a family needs the products of the pair's common causes, and the plan's order must fit as well as a new one. [The design](../plans-that-no-longer-fit.md#sources-that-were-replaced) has the options.
+A second test showed the same with two swapped levels of a categorical variable (`replaced_export_with_swapped_levels.py`), so the comparison has those contrasts too.
 
 **Cost.** Such a search takes about a sixth longer. After a wrong export, up to 6 of 27 true edges are `unresolved` until the next plan.
 

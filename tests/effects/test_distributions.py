@@ -6,9 +6,7 @@ import pytest
 from tests.support.effect_studies import check_effect, create_study, with_and_without_limits
 
 
-@pytest.mark.parametrize("sign", [1, -1])
-@with_and_without_limits
-def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
+def create_score_study(sign):
     def draw_columns(rng):
         fibrillation = rng.random(15_000) < 0.2
         score = np.minimum(rng.geometric(1 / (5 + 4 * fibrillation)) - 1, 42)
@@ -20,7 +18,22 @@ def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
             **{f"other_{index}": rng.random(len(score)) < 0.5 for index in range(20)},
         }
 
-    estimator = create_study(draw_columns, discrete_type="ordinal")
+    return create_study(draw_columns, discrete_type="ordinal")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a free trend allows for any outcome on the suppressed levels"
+)
+def test_odds_ratio_of_a_score_whose_tail_is_suppressed_is_narrow():
+    for sign in (1, -1):
+        ratio = create_score_study(sign).estimate_effects("score", "death")[-1]
+        check_effect(ratio, sign * 0.12, max_error=0.02, max_margin=0.08)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@with_and_without_limits
+def test_ordinal_score_whose_tail_is_suppressed_is_covered(sign, has_limits):
+    estimator = create_score_study(sign)
     check_effect(
         estimator.estimate_effects("score", "stay")[-1],
         sign * 0.5,

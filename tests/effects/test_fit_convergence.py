@@ -29,6 +29,19 @@ def test_fitted_interval_covers_the_mean_of_sites_whose_units_differ(x_scale, y_
     assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
 
 
+@mark_open_bug("all cohorts take the pooled step, which is 18 times too large for one of them")
+def test_odds_ratio_converges_if_one_site_has_another_unit():
+    def draw_columns(rng):
+        z, x = rng.normal(size=(2, 100_000))
+        y = rng.logistic(size=len(x)) < -1.5 + 0.3 * x + 0.5 * z
+        return {"x": next(remaining_scales) * (6 + x), "y": y, "z": z}
+
+    remaining_scales = iter([18, 1, 1, 1])
+    study = create_study(draw_columns)
+    refusal = run_fit(study.plan_fits("x", "y", ("z",))[0], study.sites).result.refusal
+    check_promise(not refusal, str(refusal))
+
+
 def test_sites_with_one_unit_share_the_limits_of_uniform_and_skewed_variables():
     study = create_study(lambda rng: {"x": rng.random(50_000), "y": rng.lognormal(size=50_000)}, site_count=8)
     assert not any(cohort.lines for cohort in study.plan_fits("x", "y")[0].cohorts)

@@ -68,8 +68,15 @@ def test_adjusted_difference_allows_for_far_suppressed_levels():
     check_free_effect(study, "frail", "days", ["male"], expected)
 
 
-@pytest.mark.parametrize("max_effective_days", [30, 4])
-def test_slope_of_an_exposure_allows_for_far_suppressed_levels(max_effective_days):
+_WIDTH_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a free trend allows for any outcome on the suppressed levels"
+)
+
+
+@pytest.mark.parametrize(
+    ("max_effective_days", "max_margin"), [(30, 0.6), (4, 0.6), pytest.param(30, 0.2, marks=_WIDTH_XFAIL)]
+)
+def test_slope_of_an_exposure_allows_for_far_suppressed_levels(max_effective_days, max_margin):
     """A cost that levels off gives nearly the same answers, and half of the slope."""
     sites = []
 
@@ -83,7 +90,7 @@ def test_slope_of_an_exposure_allows_for_far_suppressed_levels(max_effective_day
     study = create_study(draw_columns, discrete_type="ordinal")
     free, pooled_slope = study.estimate_effects("days", "cost")[-1], np.polyfit(*np.hstack(sites), 1)[0]
     assert free.combined.lower < pooled_slope < free.combined.upper
-    check_effect(free, 0.5, max_error=0.06, max_margin=0.6)
+    check_effect(free, 0.5, max_error=0.06, max_margin=max_margin)
     check_estimate(study.fit_effects("days", "cost")[0], 0.5, max_error=0.02, max_margin=0.04)
 
 

@@ -23,7 +23,7 @@ from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.bases import Basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.numerics.linear_algebra import multiply, orthonormalize_rows
+from fedcausal.numerics.linear_algebra import multiply, solve
 from fedcausal.protocol.family_queries import Levels
 
 # Of the deviation of a family's change in prediction, relative to that of its response.
@@ -122,11 +122,13 @@ def _has_changed(
 
 
 def _correlate_contrasts(new: Basis, old: Basis) -> Floats:
-    """Return the correlations of the contrasts of `new`, in rows, with those of `old`."""
+    """Regress each contrast of `old`, in columns, on those of `new`."""
     new_values, old_values = (
         np.array([cast(Levels, feature).values for feature in basis.features]) for basis in (new, old)
     )
     # These are the levels' shares, if the orthonormal basis is complete.
     weights = 1 / (1 + (new_values * new_values).sum(axis=0))
-    centered = orthonormalize_rows(np.vstack([np.ones(len(weights)), new_values]) * np.sqrt(weights))
-    return multiply(centered[1:], (old_values * np.sqrt(weights)).T)
+    rows = np.vstack([np.ones(len(weights)), new_values])
+    weighted = rows * weights
+    gram = multiply(weighted, rows.T) + 1e-9 * np.eye(len(rows))
+    return np.transpose([solve(gram, multiply(weighted, values))[1:] for values in old_values])

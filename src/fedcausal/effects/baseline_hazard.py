@@ -105,18 +105,18 @@ def _list_probes(time_name: str, first_time: float, end: float) -> list[Spline]:
 
 def list_time_units(end: float) -> list[float]:
     """Return the units to which the times of a follow-up up to `end` may be rounded, in ascending order."""
-    counts = (end / unit for unit in _OTHER_TIME_UNITS)
-    units = [
-        end / round(count) for count in counts if abs(count - max(round(count), 1)) < _MAX_UNIT_REMAINDER
-    ]
-    return sorted([unit for unit in (1.0, *units) if 2 <= end / unit <= MAX_TIED_COUNT][:_MAX_WAVE_COUNT])
+    units = [1.0]
+    # The units that nearly divide the horizon come first, and get the length with which they divide it.
+    for remainder, unit in sorted((abs(math.remainder(end / unit, 1)), unit) for unit in _OTHER_TIME_UNITS):
+        units.append(end / max(round(end / unit), 1) if remainder < _MAX_UNIT_REMAINDER else unit)
+    return sorted([unit for unit in units if 2 <= end / unit <= MAX_TIED_COUNT][:_MAX_WAVE_COUNT])
 
 
 def tie_times(baseline: Baseline, unit: float) -> Baseline:
-    """Tie the times at the multiples of `unit`."""
+    """Tie the times at the multiples of `unit`, unless it is 0."""
     assert baseline.tied_times
     first, end = baseline.tied_times[0], baseline.knots[-1]
-    if not 2 <= end / unit <= MAX_TIED_COUNT:
+    if not (unit and 2 <= end / unit <= MAX_TIED_COUNT):
         return baseline
     times = np.multiply(unit, range(1, math.ceil(end / unit - 1e-6)))
     return _limit_degree(replace(baseline, tied_times=(first, *_round_knots(times[times > first]), end)))

@@ -27,7 +27,7 @@ from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
 from fedcausal.effects.separation import bound_coefficient_growth
-from fedcausal.effects.tied_times import find_time_unit, raise_first_hazards
+from fedcausal.effects.tied_times import find_time_units, raise_first_hazards
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.family_queries import FamilyQuery, Levels
@@ -151,9 +151,8 @@ def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> floa
 def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int, CohortSums]) -> FitRound:
     baselines, raised_baselines = rounds[-1].baselines, None
     if baselines and baselines[0].has_probes:
-        if unit := find_time_unit(plan, items.values()):
-            baselines = tuple(tie_times(item, unit) for item in baselines)
-            items = {index: item._replace(baseline=baselines[index]) for index, item in items.items()}
+        baselines = tuple(map(tie_times, baselines, find_time_units(plan, items)))
+        items = {index: item._replace(baseline=baselines[index]) for index, item in items.items()}
         raised_baselines = raise_first_hazards(plan, baselines, items)
     solution = _solve_round(plan, list(items.values()))
     pooled, starts = solution.pooled, np.array(rounds[-1].coefficients)

@@ -5,7 +5,7 @@ See journal/baseline-hazard.md.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -17,34 +17,39 @@ from fedcausal.effects.meta_analysis import Array
 _MIN_Z_SCORE = 4.0
 # Of the wave over the events after the first tied time. It is near 1 for rounded times, and near 0 otherwise.
 _MIN_WAVE_MEAN = 0.5
+_MIN_PRIOR_SHARE = 0.001
 # Of the events. The polynomials follow a smaller excess at the first tied time.
 _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 # A cohort has the share of all cohorts, unless its own differs by this many deviations of its noise.
 _MAX_POOLED_Z_SCORE = 2.0
 
 
-def find_time_unit(plan: FitPlan, items: Iterable[CohortSums]) -> float:
-    """Return the largest unit to which the events' times are rounded, or 0 if there is none.
+def find_time_units(plan: FitPlan, items: Mapping[int, CohortSums]) -> list[float]:
+    """Return for each cohort the largest unit to which its events' times are rounded, or 0 if there is none.
 
-    `items` are the answers to a round with probes. Only events count, since censoring can be tied by design.
+    `items` are the answers to a round with probes, by the cohort's index. Only events count, since censoring
+    can be tied by design.
     """
     *indices, indicator = plan.family.time_term_indices
-    # By unit: the wave's sum over the events, the variance of its noise, and the events after the first time.
-    totals = defaultdict[float, Array](lambda: np.zeros(3))
-    for cohort, sums, *_ in items:
-        event_sums, units = sums.scores + sums.information[0], list_time_units(cohort.time_quantiles[-1])
+    # By unit, and for each cohort: the wave's sum over the events, the variance of its noise, and the events
+    # after the first time.
+    probes = defaultdict[float, Array](lambda: np.zeros((3, len(plan.cohorts))))
+    for row, (cohort, sums, *_) in items.items():
+        event_sums, own_units = sums.scores + sums.information[0], list_time_units(cohort.time_quantiles[-1])
         variances = sums.score_deviations**2 + sums.information_deviations[0] ** 2
-        for unit, index in zip(reversed(units), reversed(indices), strict=False):
+        for unit, index in zip(reversed(own_units), reversed(indices), strict=False):
             if sums.is_pair_released[0, index]:
-                totals[unit] += event_sums[index], variances[index], event_sums[0] - event_sums[indicator]
-    return max(
-        (
-            unit
-            for unit, (wave_sum, variance, count) in totals.items()
-            if wave_sum > max(_MIN_Z_SCORE * math.sqrt(variance), _MIN_WAVE_MEAN * count)
-        ),
-        default=0.0,
-    )
+                count = max(event_sums[0] - event_sums[indicator], 0.0)
+                probes[unit][:, row] = event_sums[index], variances[index], count
+    units = np.zeros(len(plan.cohorts))
+    for unit, (wave_sums, variances, counts) in sorted(probes.items()):
+        if wave_sums.sum() <= _MIN_Z_SCORE * math.sqrt(variances.sum()):
+            continue
+        # The share of all events with rounded times is the prior, which decides for a noisy or absent cohort.
+        share = np.clip(wave_sums.sum() / max(counts.sum(), 1.0), _MIN_PRIOR_SHARE, 1 - _MIN_PRIOR_SHARE)
+        log_ratios = counts * (wave_sums - _MIN_WAVE_MEAN * counts) / variances.clip(1e-9)
+        units[log_ratios + math.log(share / (1 - share)) > 0] = unit
+    return list(map(float, units))
 
 
 def raise_first_hazards(

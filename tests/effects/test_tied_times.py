@@ -1,0 +1,40 @@
+"""Hazard ratios whose times are rounded to a unit that does not divide the horizon, or only at some sites."""
+
+import numpy as np
+import pytest
+
+from fedcausal.effects.fit import run_fit
+from fedcausal.protocol.dictionary import FollowUp
+from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
+
+_OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other units take the probes")
+
+
+@pytest.mark.parametrize(
+    ("horizon", "units"),
+    [
+        (30, (7, 7, 7, 7)),
+        (180, (7, 7, 7, 7)),
+        (5, (1, 1, 1, 0)),
+        (5, (1, 0, 0, 0)),
+        pytest.param(60, (7, 7, 7, 7), marks=_OPEN_BUG),
+    ],
+)
+def test_shorter_follow_up_with_tied_times_gives_no_effect(horizon, units):
+    """`units` has each site's unit, or 0 for continuous times."""
+    remaining_units = iter(units)
+
+    def draw_columns(rng):
+        drug = draw_binary(rng, -0.6)
+        times = rng.exponential(6 * horizon, ROW_COUNT)
+        ends = rng.uniform(0.05, np.where(drug, 0.9, 2.2)) * horizon
+        if unit := next(remaining_units):
+            times, ends = unit * np.ceil(times / unit), unit * np.ceil(ends / unit)
+        ends = ends.clip(0, horizon)
+        return {"drug": drug, "death": times <= ends, "death_days": np.minimum(times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", float(horizon))])
+    fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.03, max_margin=0.06)
+    assert all(abs(np.log(row.estimate)) < 0.06 for row in fit.result.effects[0].sites)
+    assert [len(item.tied_times) > 1 for item in fit.rounds[-1].baselines] == list(map(bool, units))
