@@ -6,7 +6,7 @@
 
 **Cause.** A small edge that the sampled graphs lack needs [8 times its lack of fit](derived-variables-give-false-claims.md), and the check read only the family test. That test's lack of fit is at least 2% of what its set explains, even in linear data. Its effect is the mean of the sites' signed effects.
 
-**Fix.** A dependent moment test can also meet the condition. Effects from 0.012 on are `adjacent` again in 12 of 12 such studies, against 2.
+**Fix.** A dependent moment test can also meet the condition, [except for an input of a derived variable](moments-of-an-input-overrule-the-graphs.md). Effects from 0.012 on are `adjacent` again in 12 of 12 such studies, against 2.
 
 **Cost.** It confirmed no further pair in 97 studies of sites that differ strongly.
 

@@ -83,6 +83,15 @@ def test_edge_beside_a_smooth_curve_is_adjacent():
     assert find_errors(case, search_case(case, (100_000,) * 8).graph) == {}
 
 
+@mark_open_bug("the quadratic is among the last polynomials of a small site, so it counts as a steep curve")
+def test_edge_beside_a_parabola_at_small_sites_is_adjacent():
+    case = create_curve_case(lambda z: 0.5 * z * z, direct_slope=0.25)
+
+    errors = find_errors(case, search_case(case, (15_000,) * 6).graph)
+
+    check_promise(not errors, str(errors))
+
+
 def create_level_case(variable_type, level, holder_sites, effect_sites):
     def generate_columns(rng, row_count, site_index):
         levels = [item for item in range(4) if item != level or site_index in holder_sites]

@@ -6,6 +6,7 @@ import pytest
 from fedcausal.protocol.dictionary import Subgroup
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 
 def create_case(log_deviation, selector_slope):
@@ -29,3 +30,39 @@ def test_selector_whose_effect_exceeds_that_of_the_amount_keeps_its_edge():
     case = create_case(0.8, 1.5)
 
     assert find_errors(case, search_case(case, (100_000, 20_000, 50_000)).graph) == {}
+
+
+def find_amount_errors(draw_amounts, compute_means, edges, level_counts):
+    def generate_columns(rng, row_count, site_index):
+        is_treated, amounts = rng.random(row_count) < 0.4, draw_amounts(rng, row_count)
+        outcomes = add_noise(rng, is_treated * compute_means(amounts))
+        return {"treated": is_treated, "dose": np.where(is_treated, amounts, np.nan), "y": outcomes}
+
+    case = Case(generate_columns, edges, level_counts, subgroups=(Subgroup("dose", "treated", ("1",)),))
+    return find_errors(case, search_case(case, (50_000,) * 3).graph)
+
+
+@mark_open_bug("the selector's margin covers 0 only for a continuous amount within 8 deviations of it")
+@pytest.mark.parametrize(
+    ("draw_amounts", "level_counts"),
+    [
+        pytest.param(lambda rng, count: rng.binomial(9, 0.7, count), {"dose": ("ordinal", 10)}, id="ordinal"),
+        pytest.param(lambda rng, count: rng.normal(20, 1, count), {}, id="distant"),
+    ],
+)
+def test_selector_gets_no_edge_from_an_ordinal_or_distant_amount(draw_amounts, level_counts):
+    errors = find_amount_errors(draw_amounts, lambda doses: 0.07 * doses, "treated>dose dose>y", level_counts)
+
+    check_promise("false" not in errors, str(errors))
+
+
+@mark_open_bug("the selector's margin covers 0 in both directions")
+def test_selector_keeps_an_edge_whose_sign_no_amount_of_zero_gives():
+    errors = find_amount_errors(
+        lambda rng, count: rng.normal(5, 1, count),
+        lambda doses: 0.2 * (doses - 5) - 0.8,
+        "treated>dose dose>y treated>y",
+        {},
+    )
+
+    check_promise(not errors, str(errors))

@@ -61,6 +61,7 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
 
     Its set may lack a cause that those graphs have, or a family may be biased where the moments are not.
     """
+    inputs = {item for items in evidence.summary.inputs.values() for item in items}
     for x, y in np.argwhere(evidence.neighbourhoods.is_linked).tolist():
         test, share = evidence.tests.get((x, y)), evidence.orders.edge_shares[x, y]
         if test and test.verdict == Verdict.DEPENDENT and share < _MIN_EDGE_SHARE:
@@ -69,9 +70,11 @@ def check_sampled_graphs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             # With enough records, a slightly wrong set gives a small effect any z-score.
             small_effect = parameters.EXCUSED_SHARE * evidence.summary.notable_effects[x, y]
             # A family's lack of fit is never 0, and its effect is the mean of the sites' signed effects.
+            # But the moments of an input also fit if the set lacks the derived variable that has the effect.
+            tests = (test, moment_test) if inputs.isdisjoint((x, y)) else (test,)
             is_weak |= all(
                 abs(item.effect) < min(small_effect, _OVERRULING_Z * item.lack_of_fit)
-                for item in (test, moment_test)
+                for item in tests
                 if item.verdict == Verdict.DEPENDENT
             )
             is_excluded = (
