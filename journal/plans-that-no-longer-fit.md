@@ -56,7 +56,7 @@ The wrong exports below have 30% or 45% of the records, with two columns swapped
 | The same with the search's final parents | No false edge | Up to 4%, since family answers add parents that the first round could not know |
 | **The same with the parents that the moments propose under the plan's order,** as in its derivation | No false edge in 8 of 8 on unused seeds; 21 to 27 of 27 true edges stay `adjacent` | Equal counts in 10 of 10 nights |
 
-The comparison takes about 0.5 s of a search of 3 to 5 s at 120 variables, and none while the roster has all sources. It compares only first features, and skips the families of a categorical variable.
+The comparison takes about 0.5 s of a search of 3 to 5 s at 120 variables, and none while the roster has all sources. Of a variable that is not categorical, it compares only the first feature.
 
 The first version skipped categorical members too, whose contrasts differ between summaries. An independent test, by a model, swapped two levels at a site with 44% of the records, and got 6 false edges in 4 of 4 seeds.
 
@@ -65,6 +65,9 @@ The first version skipped categorical members too, whose contrasts differ betwee
 | Compare the slopes within the contrasts that both summaries have | 1 in 2 seeds: the family had the right product, of the wrong contrast |
 | Also require that a product's contrast is the roster's | None with 3 levels, and 2 or 3 with 6 reversed levels, whose change lay outside the shared contrasts |
 | **Express the plan's slopes in the roster's contrasts, with that requirement** | None with 3, 6 or 25 levels. Ordinary refreshes of five clinical studies confirmed as many edges as before |
+
+Categorical effects had 2 to 5 false edges in 6 of 6 studies while their families were skipped. Comparing them left the two studies with swapped columns, whose weak main effect changed by under 0.04 deviations.
+So the limit is 0.02. In 18 refreshes of six clinical studies, that changed no count of confirmed edges. Those populations do not drift, so the cost under a real drift of 0.02 to 0.04 is not measured.
 
 ## The oracle
 

@@ -10,16 +10,17 @@ from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
 from tests.discovery.test_plan_histories import CASE, OWN_CAUSES
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 ROW_COUNTS = (230_000, *[40_000] * 7)
 
 
-def search_after_refresh(change_columns, case=CASE):
-    dictionary, tables = build_study(case, ROW_COUNTS, 1)
+def search_after_refresh(change_columns, case=CASE, row_counts=ROW_COUNTS):
+    dictionary, tables = build_study(case, row_counts, 1)
     columns = dict(tables["site00"].columns)
     history = PlanHistory(dictionary, tables | {"site00": MemoryTable(columns | change_columns(columns))})
     plan, history.today = history.collect_roster().plan, date(2028, 1, 20)
-    history.refresh_export("site00", build_study(case, ROW_COUNTS[:1], 2)[1]["site00"])
+    history.refresh_export("site00", build_study(case, row_counts[:1], 2)[1]["site00"])
     graph = history.search_graph()
     assert history.roster.plan == plan
     return graph
@@ -67,3 +68,43 @@ def test_contrasts_from_a_wrong_export_confirm_no_false_edge(activities, wrong_l
     graph = search_after_refresh(lambda columns: {"genotype": levels[columns["genotype"]]}, case)
     assert find_errors(case, graph).keys() <= {"unresolved"}
     assert find_errors(case, search_after_refresh(lambda _: {}, case)) == {}
+
+
+CATEGORICAL_EFFECTS = {f"effect_{index}": f"cause_{index}" for index in range(4)}
+
+
+def generate_categorical_effects(rng, row_count, site_index):
+    age, (female, urban) = rng.normal(size=row_count), rng.random((2, row_count)) < 0.5
+    columns = {"age": age, "female": female, "urban": urban}
+    for effect, cause in CATEGORICAL_EFFECTS.items():
+        own = columns[cause] = rng.normal(size=row_count)
+        log_odds = [0 * age, 0.5 * age + (0.4 + age) * female + 0.5 * own, 0.3 * age - 0.4 * own]
+        columns[effect] = np.argmax(log_odds + rng.gumbel(size=(3, row_count)), axis=0)
+    return columns
+
+
+@pytest.mark.parametrize(
+    "change_columns",
+    [
+        lambda columns: {"female": 1 - columns["female"]},
+        lambda columns: {"female": columns["urban"], "urban": columns["female"]},
+    ],
+    ids=["reversed_levels", "swapped_columns"],
+)
+def test_wrong_export_confirms_no_false_edge_among_categorical_effects(change_columns):
+    edges = " ".join(f"age>{y} female>{y} {x}>{y}" for y, x in CATEGORICAL_EFFECTS.items())
+    case = Case(generate_categorical_effects, edges, dict.fromkeys(CATEGORICAL_EFFECTS, ("categorical", 3)))
+    graph = search_after_refresh(change_columns, case, (300_000, *[55_000] * 7))
+    assert find_errors(case, graph).keys() <= {"unresolved"}
+
+
+@mark_open_bug("a product has only the pooled contrast, which no site has")
+def test_site_in_service_with_swapped_levels_gives_no_false_edge():
+    case = create_categorical_case((0, 0.7, -0.7))
+    dictionary, tables = build_study(case, ROW_COUNTS, 1)
+    columns = dict(tables["site00"].columns)
+    columns["genotype"] = np.array([0, 2, 1], np.uint8)[columns["genotype"]]
+    errors = find_errors(
+        case, PlanHistory(dictionary, tables | {"site00": MemoryTable(columns)}).search_graph()
+    )
+    check_promise("false" not in errors, str(errors))

@@ -18,7 +18,7 @@ from fedcausal.discovery.skeleton.start_values import estimate_coefficients
 from fedcausal.independence.family import parameters
 from fedcausal.independence.family.answered_rounds import PlanOrders
 from fedcausal.independence.family.design import RoundDesign
-from fedcausal.independence.family.terms import FeatureId
+from fedcausal.independence.family.terms import FeatureId, IndexedFamily
 from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.bases import Basis
 from fedcausal.independence.moment.covariances import Floats
@@ -27,7 +27,7 @@ from fedcausal.numerics.linear_algebra import multiply, solve
 from fedcausal.protocol.family_queries import Levels
 
 # Of the deviation of a family's change in prediction, relative to that of its response.
-_MIN_CHANGE = 0.04
+_MIN_CHANGE = 0.02
 # Of two contrasts whose products with another variable remove about the same confounding.
 _MIN_CONTRAST_CORRELATION = 0.95
 
@@ -56,7 +56,7 @@ def has_changed_contrast(tester: Tester, regression_index: int, variable: int) -
     bases = (family.bases[index] for group in design.families for family in group if index in family.bases)
     if (basis := next(bases, None)) is None:
         return False
-    correlations = _correlate_contrasts(tester.summary.bases[variable], basis)
+    correlations = _regress_contrasts(tester.summary.bases[variable], basis)
     return bool(abs(correlations[0, 0]) < _MIN_CONTRAST_CORRELATION)
 
 
@@ -79,37 +79,47 @@ def _list_changed_variables(
         if not regression.is_challenge:
             earlier = parents[child].intersection(order[: order.index(child)])
             members |= earlier.difference(map(positions.get, regression.members))
-        slopes = {
-            FeatureId(positions[term[0].variable], term[0].position): value
-            for term, value in zip(family.terms, family.coefficients.tolist(), strict=True)
-            if len(term) == 1 and term[0].variable in regression.members
-        }
-        bases = {positions[item]: family.bases[item] for item in regression.members & family.variables}
-        if _has_changed(tester.summary, child, members, slopes, bases):
+        visible = {item: positions[item] for item in (regression.child, *regression.members)}
+        if any(_has_changed(tester.summary, item, visible, members) for item in families):
             yield from (child, *members)
 
 
 def _has_changed(
-    summary: Summary,
-    child: int,
-    members: frozenset[int],
-    slopes: Mapping[FeatureId, float],
-    bases: Mapping[int, Basis],
+    summary: Summary, family: IndexedFamily, positions: Mapping[int, int], members: frozenset[int]
 ) -> bool:
-    """`slopes` are the plan's, on the features of its `bases`."""
-    if summary.is_categorical(child) or not members:
+    """`positions` has the summary's index of the family's child and of its members."""
+    if not members:
         return False
-    current = estimate_coefficients(summary, FeatureId(child, 0), members, ())
+    child = positions[family.response.variable]
+    bases = {positions[item]: basis for item, basis in family.bases.items() if item in positions}
+    slopes = {
+        FeatureId(positions[term[0].variable], term[0].position): value
+        for term, value in zip(family.terms, family.coefficients.tolist(), strict=True)
+        if len(term) == 1 and term[0].variable in positions
+    }
+    # Each summary has its own contrasts of a categorical variable.
+    loadings = [1.0]
+    if summary.is_categorical(child):
+        loadings = _regress_contrasts(summary.bases[child], bases[child])[
+            :, family.response.position
+        ].tolist()
+    estimates = [
+        (loading, estimate_coefficients(summary, FeatureId(child, position), members, ()))
+        for position, loading in enumerate(loadings[: len(summary.list_rows([child]))])
+    ]
+
+    def estimate_slope(feature: FeatureId) -> float:
+        return math.fsum(loading * coefficients[feature,] for loading, coefficients in estimates)
+
     starts, matrix, errors = summary.correlations
     rows, changes = list[int](), list[float]()
     for member in sorted(members):
         is_categorical = summary.is_categorical(member)
         own_rows = summary.list_rows([member])[: None if is_categorical else 1]
-        new = np.array([current[FeatureId(member, position),] for position in range(len(own_rows))])
+        new = np.array([estimate_slope(FeatureId(member, position)) for position in range(len(own_rows))])
         old = np.array([slopes.get(FeatureId(member, 0), 0.0)])
         if is_categorical and member in bases:
-            # Each summary has its own contrasts.
-            correlations = _correlate_contrasts(summary.bases[member], bases[member])
+            correlations = _regress_contrasts(summary.bases[member], bases[member])
             features = (FeatureId(member, position) for position in range(correlations.shape[1]))
             old = multiply(correlations, np.array([slopes.get(feature, 0.0) for feature in features]))
         changes += (new - old[: len(new)]).tolist()
@@ -121,7 +131,7 @@ def _has_changed(
     return bool(variance > _MIN_CHANGE**2 + parameters.INDEPENDENT_Z**2 * noise_variance)
 
 
-def _correlate_contrasts(new: Basis, old: Basis) -> Floats:
+def _regress_contrasts(new: Basis, old: Basis) -> Floats:
     """Regress each contrast of `old`, in columns, on those of `new`."""
     new_values, old_values = (
         np.array([cast(Levels, feature).values for feature in basis.features]) for basis in (new, old)
