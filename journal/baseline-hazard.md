@@ -101,6 +101,9 @@ Other units now take the spare probes. Each cohort's own wave decides, with the 
 | Years, horizon of 1,000 days | No result | No result | 0.01 to 0.03, at margins of about 0.03 |
 | Weeks, horizon of 60 days | 0.08 | 0.07 to 0.09 | The same: 1, 12 and 30 take the probes |
 
+The further probes share the first round's noise. At 6 sites of 15,000 records, the median margins of 40 fits went from 0.148, 0.161 and 0.164 to 0.175, 0.151 and 0.161, at horizons of 30, 180 and 1,000 days.
+At that size the noise often hides the probes, in both versions. With whole years, 14 of 40 fits had no result, and 6 of the other 26 missed Cox's estimate.
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.

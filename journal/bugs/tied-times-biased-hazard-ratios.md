@@ -12,6 +12,6 @@ A second independent test, by a model, found that the first fix missed weeks tha
 **Cost.** The first round has up to four more terms. An excess of events at the start takes one more round.
 
 **Still open.** A few distinct times at a spacing that no probe has, such as visits every 50 days. Five such times gave an error of 0.14, and 7 of 12 fits failed.
-Whole weeks have no probe at a horizon of 60 days, where they gave an error of 0.08.
+Whole weeks have no probe at a horizon of 60 days, where they gave an error of 0.08. At 6 sites of 15,000 records, the noise often hides the probes.
 
 **Test.** `test_hazard_ratio_with_tied_times_is_that_of_the_cox_model`, whose last case is an expected failure, `tests/effects/test_tied_times.py`, `tied_follow_up_times.py` and `tied_times_differ_by_site.py`.

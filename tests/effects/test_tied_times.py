@@ -6,6 +6,7 @@ import pytest
 from fedcausal.effects.fit import run_fit
 from fedcausal.protocol.dictionary import FollowUp
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 _OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other units take the probes")
 
@@ -38,3 +39,21 @@ def test_shorter_follow_up_with_tied_times_gives_no_effect(horizon, units):
     check_estimate(fit.result.effects[0], 0.0, max_error=0.03, max_margin=0.06)
     assert all(abs(np.log(row.estimate)) < 0.06 for row in fit.result.effects[0].sites)
     assert [len(item.tied_times) > 1 for item in fit.rounds[-1].baselines] == list(map(bool, units))
+
+
+@mark_open_bug("the first round's noise hides the probes")
+def test_small_sites_with_whole_years_have_an_interval_that_covers():
+    def draw_columns(rng):
+        drug = rng.random(15_000) < 0.35
+        times = np.floor(rng.exponential(35, len(drug)))
+        ends = np.floor(rng.uniform(0.25, np.where(drug, 4.5, 11))).clip(0, 5)
+        return {"drug": drug, "death": times <= ends, "years": np.minimum(times, ends)}
+
+    def is_covered(seed):
+        follow_ups = [FollowUp("death", "years", 5.0)]
+        study = create_study(draw_columns, seed=seed, site_count=6, follow_ups=follow_ups)
+        effects = run_fit(study.plan_fits("drug", "death")[0], study.sites).result.effects
+        return any(item.combined.lower < 1 < item.combined.upper for item in effects)
+
+    covered_count = sum(map(is_covered, range(20)))
+    check_promise(covered_count >= 18, f"{covered_count} of 20 fits have an interval that covers 1")
