@@ -17,3 +17,5 @@ A charge or a submission is contact. A steward's command can send a charge while
 unless the sites themselves were starved.
 
 **Tests.** `test_site_whose_charge_arrives_while_its_polls_time_out_is_connected`, `test_loop_that_is_never_idle_counts_a_sixth_of_the_time_as_silence` and `test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout`.
+
+**Question for separate machines.** Does the fixed leader, with a whole machine, record any of 500 real sites as offline, and how long do the rounds take?
