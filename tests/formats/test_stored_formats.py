@@ -86,6 +86,9 @@ def check_new_graph_is_verified(client, cluster, directory, release):
     assert list(unchecked) == ["fits"] * (release in RELEASES_WITH_EXPLANATIONS), unchecked
     earlier, current = map(read_answers, (directory / "results/evidence.zip", directory / "new.zip"))
     assert current and current.items() <= earlier.items()
+    options = ["--roster-from", directory / "new.zip", "--seed", SEED, "--no-report"]
+    result = run_command("reference", directory / "study", "-o", directory / "reference", *options)
+    assert result.exit_code == 2 and "computes other answers" in " ".join(result.stderr.split())
 
 
 def read_answers(path):

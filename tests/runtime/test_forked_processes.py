@@ -66,8 +66,10 @@ def test_stopped_child_is_killed_and_a_slow_one_is_not(tmp_path, monkeypatch):
     caller_id, timeouts, wait, marker_path = os.getpid(), [], forked_processes.wait, tmp_path / "killed"
 
     def record_wait(sentinels, timeout):
-        timeouts.append(timeout)
-        return wait(sentinels, timeout)
+        """A wait for a child that is exiting returns at once, any number of times."""
+        if not (ready := wait(sentinels, timeout)):
+            timeouts.append(timeout)
+        return ready
 
     def get_process_id(item):
         if os.getpid() != caller_id and item == "stopped":

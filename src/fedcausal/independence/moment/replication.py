@@ -99,7 +99,7 @@ def find_direction(
 def is_confined(effects: Floats, variances: Floats, is_dependent: Floats) -> bool:
     """Return whether at most half of the sites show a dependence, and the others together show no effect."""
     precisions = (is_dependent == 0) / variances
-    is_shown = abs(precisions @ effects) > SITE_Z * np.sqrt(precisions.sum())
+    is_shown = abs((precisions * effects).sum()) > SITE_Z * np.sqrt(precisions.sum())
     return bool(0 < 2 * is_dependent.sum() <= len(effects) and not is_shown)
 
 
