@@ -13,9 +13,10 @@ A charge or a submission is contact. A steward's command can send a charge while
 
 **Cost.** Under a load that never leaves the leader idle, a dead site's grace period lasts up to 2 minutes.
 
-**Open.** With 30% of a core, a leader of 500 sites records none as offline, but its rounds can stall until it is replaced. The run on separate machines was not repeated, and no local run of the old code recorded a site as offline
+**Open.** With 30% of a core, a leader of 500 sites records none as offline, but its rounds can stall until it is replaced. No local run of the old code recorded a site as offline
 unless the sites themselves were starved.
 
 **Tests.** `test_site_whose_charge_arrives_while_its_polls_time_out_is_connected`, `test_loop_that_is_never_idle_counts_a_sixth_of_the_time_as_silence` and `test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout`.
 
 **Question for separate machines.** Does the fixed leader, with a whole machine, record any of 500 real sites as offline, and how long do the rounds take?
+One run of commit 59975866 on 11 machines of 8 cores, without added delay: published after 78 s with all sites, no election and no site recorded as offline. The rounds took 27, 19 and 17 s.

@@ -5,6 +5,7 @@ import os
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import httpx
 import pytest
@@ -174,3 +175,12 @@ def test_client_resumes_an_interrupted_download(cluster, search_id, monkeypatch,
         client.download_evidence(path := tmp_path / "evidence.zip", search_id)
     assert path.read_bytes() == expected and list(tmp_path.iterdir()) == [path]
     assert offsets.count(0) == 1
+
+
+@pytest.mark.parametrize(("default", "expected"), [(b"bbr\0", [b"reno"]), (b"cubic\0", [])])
+def test_responses_use_a_congestion_control_that_yields_to_loss(monkeypatch, default, expected):
+    listener = Mock(**{"getsockopt.return_value": default})
+    monkeypatch.setattr(socket, "create_server", lambda *arguments, **options: listener)
+    server._open_listener("127.0.0.1", 0)
+    calls = (call.args for call in listener.setsockopt.call_args_list)
+    assert [value for _, option, value in calls if option == socket.TCP_CONGESTION] == expected

@@ -280,4 +280,12 @@ def _open_listener(host: str, port: int) -> socket.socket:
     # Only the kernel sees each acknowledgement, and so can tell a slow client from one that has stopped.
     if hasattr(socket, "TCP_USER_TIMEOUT"):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _SEND_TIMEOUT * 1000)
+    if hasattr(socket, "TCP_CONGESTION"):
+        _yield_to_packet_loss(listener)
     return listener
+
+
+def _yield_to_packet_loss(listener: socket.socket) -> None:
+    """BBR ignores loss, so downloads would make a full link drop heartbeats. Any user may select Reno."""
+    if listener.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
