@@ -103,6 +103,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [ported-cases](ported-cases.md) | Ports of the independent reproduction scripts |
 | [privacy-review-of-0.9.0](privacy-review-of-0.9.0.md) | Privacy review of 0.9.0 |
 | [privacy-review-of-answer-version-4](privacy-review-of-answer-version-4.md) | Privacy review of answer version 4 |
+| [privacy-review-of-answer-version-5](privacy-review-of-answer-version-5.md) | Privacy review of answer version 5 |
 | [promise-checker](promise-checker.md) | The promise checker |
 | [published-explanations](published-explanations.md) | Explaining a graph once, and keeping the result |
 | [query-kinds](query-kinds.md) | One object for each kind of query |

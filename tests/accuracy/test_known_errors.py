@@ -261,7 +261,7 @@ def test_cause_that_is_recorded_above_a_threshold_of_its_effect_gives_no_false_c
     [
         "shared_interaction",
         "fork_linear_costs",
-        pytest.param("missing_mediator_99", marks=mark_open_bug("1 or 2 of 90 draws give a false edge")),
+        pytest.param("missing_mediator_99", marks=mark_open_bug("about 1 of 25 draws gives a false edge")),
         "ordinal_30_levels",
     ],
 )
