@@ -3,6 +3,60 @@
 The independent reproduction scripts were written against 0.3.0 and are not in this repository. Each exits with 1 while its bug is present, 0 when the promise holds,
 and 2 on a harness error, which is no pass. `--control` leaves the trigger out. Some fixes refuse a step that a script took for granted.
 
+## Release 0.12.0
+
+A model that wrote none of the product ran these on 892a2a76, with `testbed/ported_cases.patch`, and wrote the new ports. Nobody has reviewed the ports, and they ran neither with `--control` nor on 0.3.0.
+Each result is from one run. Three runs whose cluster did not start were repeated: one found its port in use, and the other two were not traced.
+
+The record of 0.10.0 counts the 40 open scripts without naming all of them. So the table has the whole group `privacy`, and each script of another group that this file calls stopped or not run, or that is likely among them.
+"Holds" is exit code 0 without a new edit, and "Port holds" with one. Each named test was read, and passed.
+
+| Script | Result | Edit, reason or test |
+|---|---|---|
+| **`privacy`** | | |
+| `delayed_offer_undoes_withdrawal`, `rotation_reuses_withdrawn_answers`, `concurrent_approvals_lose_exclusion`, `lowered_budget_hangs_site`, `changed_variable_needs_no_approval`, `checkpoint_ignored_by_running_site`, `new_secret_accepts_known_patients`, `identifier_in_scientific_notation`, `draft_publishes_rare_values`, `killed_check_keeps_records`, `addition_keeps_replaced_dictionary`, `dictionary_change_drops_additions`, `search_during_cohort_recovery`, `refresh_without_ledger_deletes_snapshot`, `future_addition_waits`, `small_site_addition_waits` | Hold | |
+| `counts_released_after_withdrawal` | Port holds | It has 8 additions of over an eighth each, because small ones are not charged one by one |
+| `departed_site_stays_in_baseline` | Port holds | The quorum is 70% of the records. No graph has a baseline, so it also requires that no later graph uses the site |
+| `equal_additions_repeat_patient` | Port holds | It exits with 0 as written, but its additions are never sealed. The port moves the date, and requires a second cohort |
+| `addition_columns_identify_patient`, `addition_ids_reveal_equal_patients` | Ports hold | No field of the site's status may change within 35 s of the additions |
+| `replay_order_loses_merge` | Port holds | The service's date moves forward to seal the additions |
+| `failed_approval_spends_budget` | Port holds | A lower price no longer starts a waiting export. The approval must change exactly if the command exits with 0, within the budget. It exited with 0 |
+| `equal_addition_is_dropped` | Port holds | It reads `waiting_snapshot`. Without identifiers, `--add` must be refused |
+| `nested_tables_average_noise`, `permuted_tables_average_noise` | Mechanism gone | A site refuses row-level queries: `test_hostile_batch_is_refused_and_the_site_keeps_serving`. Averaging is covered by `test_cohort_answers_no_second_query_of_a_round`, `test_equivalent_spellings_of_a_query_are_charged_as_other_queries` and `test_rounds_fits_and_a_correction_together_keep_the_floor` |
+| `row_level_spending_prevents_merge` | Mechanism gone | There are no merges or row-level charges. `test_graph_does_not_depend_on_earlier_searches` requires that an addition counts after any earlier searches |
+| `privacy_campaign` | **Not reached** | Its load and checker assume row-level queries, quotas and a cohort for each addition. `tests/site/test_privacy_audit.py` checks canaries and repeated requests for one site, without faults of replicas |
+| **`loss`** | | |
+| `late_duplicates_revert_administration` | Port holds | Its relay counted TLS records, and `unschedule` no longer has the expected second request. The port ends TLS, and holds the first request that is no GET. All five delayed writes were delivered |
+| `malformed_offer_crashes_replicas` | Port holds | The NaN is in `cohorts`. The offer gets 400 |
+| `reused_search_id_crashes_followers` | Mechanism gone | No new search continues from a graph. For stored ones: `test_running_search_keeps_its_baseline_after_an_archive_and_a_reuse_of_the_id` |
+| **`evidence`** | | |
+| `unrequested_answer_breaks_verify` | Port holds | The mock site signs its cohorts, has a floor share, and writes today's ledger entries. The unrequested query is a family query |
+| `stability_overstates` | Port holds | **Its oracle changed**, as explained below the table. It has the strong thirteenth pair, and requires a stable weak one too |
+| `forged_roster_verifies`, `forged_cohort_lists_verify`, `omitted_answers_verify` | Ported earlier, as tests | `test_repeated_search_on_forged_inputs_fails`, `test_cluster_cannot_change_what_a_site_states`, `test_every_altered_field_is_found` and `test_omitted_answer` |
+| `dagitty_reserved_name` | **Not run** | R was not installed. `test_dagitty_reserved_name_is_changed` checks the exported text only |
+| **`stall`** | | |
+| `long_error_fails_search`, `inconsistent_marginal_fails_search` | Ports hold | The same mock site. Each requires that the trigger was submitted. The site is excluded as `invalid_answer` |
+| `official_slots_block_search` | Port holds | Its first search bought every answer, so nothing waited. The port stops the site before any search |
+| `many_cohorts_exhaust_descriptors` | Port holds | It has identifiers, and a later date seals its 343 additions. The site had 18 descriptors |
+| `reading_site_times_out_after_four_link_outages` | Port holds | With 5 variables the pass ended with the last outage, in two runs. With 10, the site makes 24 further reads |
+| `quota_refusal_pauses_search_forever`, `quota_only_offer_blocks_submit` | Ports hold | There are no quotas. Four paused exploratory searches must publish, and an approved offer without cohorts must block no submission |
+| `offer_exceeds_size_limit` | Port holds | It has identifiers. A variant with populations [fails](bugs/populations-exceed-offer-limit.md) |
+| `additions_exhaust_file_descriptors`, `upgrade_waits_for_api_port` from 0.11.0 | Hold | |
+| `addition_limit_is_399` | **Not run** | The limit is now 2,000. `test_sealed_group_holds_no_descriptor_for_its_entries` checks both sides of a limit of 40 |
+| `ad_hoc_tests_stop_packing` | **Not run** | It takes up to 20 minutes. `test_roster_with_many_small_segments_is_packed` packs 17,000 segments, without processes |
+| **`method` and `scale`** | | |
+| `continued_search_loses_separation` | Port holds | None of the 64 correct separations without the withheld variable may become adjacent. Night 4 has no new noise, because the site offered no cohort after a second restriction |
+| `history_changes_graph` | Mechanism gone | No search continues from a graph: `test_graph_does_not_depend_on_earlier_searches`. The first search still fixes the plan, which is part of the roster |
+| `clinical_registry`, both cases, and `bug_reads_depose_leader` | **Not reached** | They need more time, or an idle core for the leader |
+| **The cases of 0.10.0** | | |
+| The five of the group `interface` | Hold | |
+| `core/worker_crash_drops_explanations` | Port holds | It is in `tests/cases/core/`. It also holds with `--control`, and exits with 1 on 0.10.0 |
+
+`stability_overstates` required that the weakest test of a stable edge is `dependent` without a site. It was `inconclusive` for 3 of 6 edges, so the script exits with 1 under that rule.
+[Stable](../docs/analysts.md) now means that a search without the site finds the edge, and the cluster's search without it found all 6. For those three, `explain` said that the edge may need the site.
+
+`worker_crash_drops_explanations` stopped because explanations now run in a fork of the worker that it signals. The port kills that worker, so that the replica starts a new one for the task, and sends SIGSEGV to the new one.
+
 ## Release 0.10.0
 
 A model that wrote none of the product ran these once, with `testbed/ported_cases.patch`, on commits from 597fe657 to 1ec419fe. Two runs that found their port in use were repeated. `open/rollback`, `open/exports`, `exports/`, `graphs/`, `input`, `method` and `privacy` ran on the last commits.

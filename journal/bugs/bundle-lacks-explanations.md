@@ -11,3 +11,4 @@
 **Cost.** A graph whose explanations always crash the worker has no bundle. `cluster archive` of release 0.10.0 is refused.
 
 **Test.** `tests/coordinator/test_explanations.py`, and `test_copy_without_explanations_deletes_nothing_and_is_replaced` in `test_archive.py`.
+`tests/cases/core/worker_crash_drops_explanations.py` shows it on real processes.
