@@ -1,8 +1,8 @@
 """One crash of the worker that explains a new graph gives a signed bundle without any explanation.
 
-The worker of the task ExplainGraph gets SIGSEGV, and in the control SIGKILL. That task normally runs in a fork of
-the idle worker, whose exit code the replica cannot read. So the idle worker is first killed during the task
-ForkReader. The replica then starts a new worker for ExplainGraph, and sees its signal.
+The worker of the task ExplainGraph gets SIGSEGV, and in the control SIGKILL. That task normally runs in a
+fork of the idle worker, whose exit code the replica cannot read. So the idle worker is first killed during
+the task ForkReader. The replica then starts a new worker for ExplainGraph, and sees its signal.
 """
 
 import concurrent.futures
