@@ -11,6 +11,7 @@ Three of them lost up to 2, 5 and 8 of about 115 edges, against the same search 
 **Cause.** The fix of [false edges after a replaced export](replaced-export-leaves-false-edges.md) outdates the families of a changed regression's child and of all its members. Their edges then need products that a plan for linear relations does not have.
 The comparison also gives a slope of 0 to a parent that only the new summary proposes, so a borderline parent counts as a change.
 
-**Options, not tried.** Outdating only the child, and ignoring a proposed parent whose slope is under 0.04. Undoing the fix would trade these abstentions for false edges.
+**Options.** Outdating only the child lost 5 edges instead of 14 in one process, and passed `test_replaced_exports.py`. It was not run on other wrong exports.
+Ignoring a proposed parent whose slope is under 0.04 was not tried. Undoing the fix would trade these abstentions for false edges.
 
 **Test.** `test_valid_refresh_loses_no_edge`, an expected failure.
