@@ -128,6 +128,9 @@ class Workload:
                         analyst, FINAL_SEARCH_ID, settings | {"site_timeout": _FINAL_SITE_TIMEOUT}
                     )
                     self.wait_for_search(analyst, FINAL_SEARCH_ID)
+                if self._plan.has_next_year:
+                    # A submission whose client timed out can be committed after that client's last listing.
+                    FitLoad(analyst).finish(lambda: self._member_urls, lambda: self._deadline)
             for audit in [self._start_analyst(AUDITOR_NAME, self._audit, url) for url in self._member_urls]:
                 audit.result()
         finally:

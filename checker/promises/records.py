@@ -5,9 +5,11 @@ from pathlib import Path
 
 from checker.exports import Exports
 from checker.observations import Observations
+from checker.plan import NEXT_YEAR_DATE
 from checker.wire import Json, decode_arrays, unpack_gram
 from checker.workload import FINAL_SEARCH_ID
 from fedcausal.api.site_messages import Offer
+from fedcausal.protocol.epochs import get_epoch
 
 # Of the records in service. Waiting additions below it count only with the next epoch.
 _MAX_WAITING_SHARE = 1 / 16
@@ -75,10 +77,23 @@ def check_next_exports(observations: Observations, exports: Exports) -> Iterator
         and report.node != plan.refreshing_site
         and plan.lifetime_rhos[report.node] == max(plan.lifetime_rhos.values())
     }
+    if any(site["name"] == plan.refreshing_site for site in sites) and _is_refresh_cancelled(observations):
+        # The others then wait for that site during the year's first 14 days, and the graph must state it.
+        statements = graph.get("site_records", ())
+        due_names -= {item["name"] for item in statements if item["waiting"].get("has_waiting_refresh")}
     for site in (site for site in sites if site["name"] in due_names):
         name, paths = site["name"], exports.paths[site["cohorts"][0]["cohort_id"]]
         if observations.directory.get_next_export_path(name) not in paths:
             yield f"graph {FINAL_SEARCH_ID} rests on last year's export of {name}"
+
+
+def _is_refresh_cancelled(observations: Observations) -> bool:
+    """Return whether the refreshing site's steward froze last year's export before the next one served."""
+    site, faults = observations.plan.refreshing_site, observations.history.faults
+    snapshots = [fault.detail for fault in faults if (fault.kind, fault.node) == ("new_snapshot", site)]
+    epochs = [offer.refresh_epoch for offer in observations.list_valid_offers(FINAL_SEARCH_ID, site)]
+    is_due = all(epoch is not None and epoch <= get_epoch(NEXT_YEAR_DATE) for epoch in epochs)
+    return is_due and "next_year" in snapshots and snapshots[-1] != "next_year"
 
 
 def _find_noisy_cohorts(observations: Observations, exports: Exports) -> set[str]:
