@@ -240,6 +240,21 @@ class Observations:
         }
 
     @cached_property
+    def earlier_queries(self) -> dict[str, list[Json]]:
+        """By cohort id, the queries that were answered under an earlier answer version."""
+        upgrade_times = {
+            exchange.actor: exchange.start
+            for exchange, offer in reversed(self.offers)
+            if offer.answer_code_version == ANSWER_CODE_VERSION
+        }
+        queries: dict[str, list[Json]] = defaultdict(list)
+        for release in self.releases if self.earlier_cohorts else ():
+            is_earlier = release.exchange.start < upgrade_times.get(release.site, math.inf)
+            if is_earlier and release.query not in queries[release.cohort_id]:
+                queries[release.cohort_id].append(release.query)
+        return dict(queries)
+
+    @cached_property
     def manifests(self) -> dict[tuple[str, str], list[str]]:
         """The content digests of the files in each cohort, by site and cohort id."""
         return {

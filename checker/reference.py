@@ -5,7 +5,7 @@ import pickle
 import subprocess
 import sys
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import chain, groupby
@@ -59,8 +59,10 @@ class _ExportInputs:
         paths: dict[str, tuple[Path, ...]],
         seed: int,
         earlier_python: str | None = None,
+        earlier_queries: Mapping[str, list[Json]] = {},
     ) -> None:
-        self._earlier_python = earlier_python
+        """`earlier_python` answers `earlier_queries`, since a paid answer keeps its noise in an upgrade."""
+        self._earlier_python, self._earlier_queries = earlier_python, earlier_queries
         self._dictionary, self._paths, self._seed = dictionary, paths, seed
         self._answerers: dict[str, CohortAnswerer] = {}
         self._bodies: dict[str, dict[Query, bytes]] = defaultdict(dict)
@@ -123,6 +125,13 @@ class _ExportInputs:
             cohort = Cohort(item.cohort_id, table.variable_names, item.noise_plan)
             factory = create_keyed_factory(SiteKeys(derive_site_secret(self._seed, site)))
             self._answerers[item.cohort_id] = CohortAnswerer(table, self._dictionary, cohort, factory, 1)
+            if self._earlier_python and (queries := self._earlier_queries.get(item.cohort_id)):
+                study = msgspec.to_builtins((self._dictionary, item))
+                arguments = self._paths, self._seed, *study, site, queries
+                bodies = _call_earlier_release(self._earlier_python, "_compute_bodies", *arguments)
+                self._bodies[item.cohort_id].update(
+                    zip(msgspec.convert(queries, list[Query]), bodies, strict=True)
+                )
         [count] = self.get_answers([AnswerKey(site, item.cohort_id, CountQuery())])
         names = self._answerers[item.cohort_id].cohort.variable_names
         return replace(item, variable_names=names, noisy_record_count=int(count["record_count"][0]))
@@ -155,6 +164,7 @@ def compute_references(
         seed,
         seed == observations.plan.seed,
         observations.plan.earlier_python,
+        observations.earlier_queries if seed == observations.plan.seed else {},
     )
     if job_count == 1:
         yield from compute_graphs(items)
@@ -168,7 +178,8 @@ def compute_references(
 def compute_with_earlier_release(observations: Observations, exports: Exports, graph: Json) -> Json:
     """Return the reference of `graph`, by the release that published it."""
     plan, version = observations.plan, graph["roster_version"]
-    arguments = exports.paths, {version: observations.rosters[version]}, plan.seed, True, None, [("", graph)]
+    rosters = {version: observations.rosters[version]}
+    arguments: tuple[object, ...] = exports.paths, rosters, plan.seed, True, None, {}, [("", graph)]
     return dict(_call_earlier_release(str(plan.earlier_python), "_compute_graphs", *arguments))[""]
 
 
@@ -177,6 +188,21 @@ def _call_earlier_release(python: str, function_name: str, *arguments: object) -
     request = pickle.dumps((function_name, arguments))
     root = Path(__file__).parent.parent
     return pickle.loads(subprocess.check_output([python, "-m", __name__], input=request, cwd=root))
+
+
+def _compute_bodies(
+    paths: dict[str, tuple[Path, ...]],
+    seed: int,
+    dictionary: Json,
+    cohort: Json,
+    site: str,
+    queries: list[Json],
+) -> list[bytes]:
+    inputs = _ExportInputs(msgspec.convert(dictionary, Dictionary), paths, seed)
+    cohort_id = inputs._add_cohort(site, msgspec.convert(cohort, RosterCohort)).cohort_id
+    keys = [AnswerKey(site, cohort_id, query) for query in msgspec.convert(queries, list[Query])]
+    inputs.get_answers(keys)
+    return [inputs._bodies[cohort_id][key.query] for key in keys]
 
 
 def _derive_content(paths: dict[str, tuple[Path, ...]], seed: int, sources: Json) -> bytes:
@@ -192,12 +218,13 @@ def _compute_graphs(
     seed: int,
     keeps_plan: bool,
     earlier_python: str | None,
+    earlier_queries: dict[str, list[Json]],
     graphs: list[tuple[str, Json]],
 ) -> list[tuple[str, Json]]:
     results, inputs = [], None
     for version, group in groupby(graphs, key=lambda item: item[1]["roster_version"]):
         published = msgspec.convert(rosters[version], Roster)
-        inputs = inputs or _ExportInputs(published.dictionary, paths, seed, earlier_python)
+        inputs = inputs or _ExportInputs(published.dictionary, paths, seed, earlier_python, earlier_queries)
         roster = inputs.repeat_roster(published) if keeps_plan else inputs.plan_roster(published)
         for search_id, graph in group:
             document = msgspec.convert(graph, GraphDocument)

@@ -122,6 +122,7 @@ class Workload:
                         self.wait_for_search(analyst, status["search_id"])
                 self._learn_members(analyst)
                 if not is_site_withdrawn and time.time() < self._deadline:
+                    self._wait_for_approvals()
                     settings = self._draw_settings(analyst, "official", is_first=True)
                     self._deadline = time.time() + RECOVERY_TIMEOUT
                     self.submit_search(
@@ -183,6 +184,12 @@ class Workload:
 
     def count_cohorts(self, name: str) -> int:
         return sum(len(site["cohorts"]) for site in self._list_sites() if site["name"] == name)
+
+    def _wait_for_approvals(self) -> None:
+        """A withdrawal that ended while the site's service was down lasts until that service has started."""
+        deadline = time.time() + _FINAL_SITE_TIMEOUT
+        while "withdrawn" in self.get_site_states().values() and time.time() < deadline:
+            time.sleep(0.2)
 
     def _list_sites(self) -> list[Json]:
         with closing(self.create_analyst("observer")) as analyst:

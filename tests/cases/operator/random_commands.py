@@ -301,7 +301,9 @@ class Campaign:
         if self.random.random() < 0.5:
             self.run_early_command(study)
             self.check_settled_state()
-        elif (actual := self.check_settled_state()) != expected and not self.has_lost_charges:
+            return
+        actual = self.check_settled_state()
+        if actual[0] != expected[0] or (actual[1] != expected[1] and not self.has_lost_charges):
             self.report_violation(f"{[item.__name__ for item in selected]} changed {expected} to {actual}")
 
     def run_early_command(self, study):
