@@ -68,7 +68,7 @@ To saturate it, the leader was stopped for 70% of every 50 ms, with 40 variables
 | With that alone the leader stayed, and the summaries did not end in 270 s. The election had hidden a collapse | The listen backlog grew to 2,050 | The rows below |
 | The search's check of all sites had a limit of 0.5 s on its interval | 38% of the samples | The limit grows with the sites, so the check takes 10% to 15% |
 | Handshakes of connections whose clients had given up | The backlog's length | They are closed at the accept |
-| Every timeout costs a handshake, and sites retried at a constant rate. So did heartbeats, every 10 s | Handshakes were 63% of the main thread | A timeout doubles the next one, up to 30 s. Handshakes fell to 41% |
+| Every timeout costs a handshake, and sites retried at a constant rate. So did heartbeats, every 10 s | Handshakes were 63% of the main thread | A timeout doubles the next one, up to 30 s, [at over 150 sites](bugs/short-outage-excludes-site.md). Handshakes fell to 41% |
 | With over 100 forwarded requests at once, httpx closed every connection after its response | httpcore's source | Each concurrent request has its own pool |
 | Each answer put the round's query into canonical form twice, with the interpreter lock | 9% of the unthrottled leader's samples | The query keeps that form |
 | Each request scanned all identities, and each check hashed every site's dictionary | 2% each | Both are cached |

@@ -9,8 +9,9 @@ import httpx
 import pytest
 
 from fedcausal.api import site_messages as messages
+from fedcausal.site.service.coordinator_link import CoordinatorLink
 from fedcausal.site.service.leader_connection import LeaderConnection
-from fedcausal.transport.connection import Connection, Credential
+from fedcausal.transport.connection import Connection, Credential, write_credential
 from fedcausal.transport.credentials import create_authority, issue_replica_certificate
 from testbed.coordinator_cluster import wait_until
 
@@ -160,7 +161,16 @@ def test_heartbeat_reaches_the_leader_and_ends_the_forwarding_after_a_timeout(re
         wait_until(lambda: not connection._list_unreachable_urls(), TIMEOUT)
 
 
-def test_timeout_of_a_request_doubles_after_each_one_that_expired(monkeypatch):
+@pytest.mark.parametrize(
+    ("poll_duration", "expected"),
+    [
+        (messages.POLL_DURATION, [3] * 8 + [10] * 5),
+        (messages.MAX_POLL_DURATION, [3, 6, 6, 12, 24, 30, 30, 3, 10, 20, 30, 30, 10]),
+    ],
+)
+def test_timeout_doubles_after_each_one_that_expired_only_in_a_large_network(
+    monkeypatch, tmp_path, poll_duration, expected
+):
     def send_attempt(connection, route, request):
         timeouts.append(request.response_timeout)
         if errors:
@@ -171,10 +181,15 @@ def test_timeout_of_a_request_doubles_after_each_one_that_expired(monkeypatch):
     monkeypatch.setattr(Connection, "_send_attempt", send_attempt)
     monkeypatch.setattr(LeaderConnection, "_watch_replica", lambda connection, url: None)
     credential = Credential("north", "site", "token", "test", ("https://replica",), AUTHORITY.certificate_pem)
-    with contextlib.closing(LeaderConnection(credential, TIMEOUT, 1000)) as connection:
+    write_credential(path := tmp_path / "credential.json", credential)
+    update = messages.encode_message(messages.WorkUpdate((), (), False, (), poll_duration))
+    with contextlib.closing(link := CoordinatorLink(path, TIMEOUT)):
+        monkeypatch.setattr(link, "_send_message", lambda *arguments: (200, update))
+        link.poll_work(messages.WorkPoll((), 0))
+        connection = link._connection
         for _ in range(2):
             connection.send_request("GET", "/path", response_timeout=3)
         errors += [httpx.ReadTimeout] * 3
         for _ in range(5):
             connection.send_heartbeat(b"poll")
-    assert timeouts == [3, 6, 6, 12, 24, 30, 30, 3, 10, 20, 30, 30, 10]
+    assert timeouts == expected

@@ -174,6 +174,7 @@ class CoordinatorLink:
             except InputError as error:
                 refusals.append(messages.Refusal(header.batch_id, "invalid_query", str(error)))
         duration = self._poll_duration = min(update.poll_duration, messages.MAX_POLL_DURATION)
+        self._connection.is_network_large = duration > messages.POLL_DURATION
         return messages.WorkUpdate(
             tuple(batches), update.dropped_batch_ids, update.needs_offer, update.study_names, duration
         ), refusals

@@ -39,6 +39,7 @@ def _extend_timeout(request: Request) -> Request:
     """Double the timeout after each one that expired.
 
     A retry costs a slow leader a TLS handshake. At a constant rate, the retries of 500 sites keep it slow.
+    A site then needs up to _MAX_EXTENDED_TIMEOUT to return from an outage, so only large networks do this.
     """
     factor, timeout = 2 ** min(request.transfer.abandoned_count, 8), request.response_timeout
     return replace(request, response_timeout=max(min(factor * timeout, _MAX_EXTENDED_TIMEOUT), timeout))
@@ -60,6 +61,8 @@ class LeaderConnection(Connection):
         study_name: str = DEFAULT_STUDY,
     ) -> None:
         super().__init__(credential, retry_timeout, max_response_size, witness, study_name)
+        # Whether the leader has so many sites that it asks for longer polls.
+        self.is_network_large = False
         self._announced_route: Route | None = None
         self._is_watching = True
         self._direct_heartbeat: Future[None] | None = None
@@ -107,7 +110,8 @@ class LeaderConnection(Connection):
     def _get_connect_timeout(self, request: Request) -> float:
         """A handshake waits for a busy leader as a request does, and its retry would only add load."""
         timeout = request.response_timeout
-        return timeout if request.transfer.abandoned_count else min(timeout, _MAX_CONNECT_TIMEOUT)
+        is_extended = self.is_network_large and request.transfer.abandoned_count
+        return timeout if is_extended else min(timeout, _MAX_CONNECT_TIMEOUT)
 
     def _send_attempt(self, route: Route, request: Request) -> httpx.Response:
         """An abandoned attempt is closed. One that is still connecting ends in its own thread."""
@@ -118,7 +122,8 @@ class LeaderConnection(Connection):
 
         def run_attempt() -> None:
             try:
-                outcome.set_result(send_attempt(route, _extend_timeout(request)))
+                attempt_request = _extend_timeout(request) if self.is_network_large else request
+                outcome.set_result(send_attempt(route, attempt_request))
             except BaseException as error:
                 request.transfer.abandoned_count += isinstance(error, httpx.TimeoutException)
                 outcome.set_exception(error)
