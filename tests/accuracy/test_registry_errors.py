@@ -102,8 +102,12 @@ def test_effect_of_a_threshold_of_egfr_is_neither_adjacent_to_creatinine_nor_sep
 
 @mark_open_bug("every sampled order puts a common effect first, and given it the edge cancels")
 def test_bound_covers_an_effect_that_a_wrong_order_cancels():
-    separations = search_registry(1308, SMALL_SIZE).separated
-    bounds = [item.effect_upper for item in separations if (item.x, item.y) == ("dx_000", "sex")]
+    """The bound misses with about half of the noise's draws."""
+    registry, bounds = Registry(1308, *SMALL_SIZE), []
+    for noise_seed in range(1308, 1312):
+        sites = PooledSites(registry.dictionary, registry.tables, noise_seed, ONE_OFF_NOISE_PLAN, 1)
+        separations = run_reference(sites).graph.separated
+        bounds += [item.effect_upper for item in separations if (item.x, item.y) == ("dx_000", "sex")]
     # The true partial correlation is 0.146.
     check_promise(min(bounds, default=1) > 0.14, f"the separation has the bound {bounds}")
 

@@ -18,7 +18,7 @@ from fedcausal.protocol.tester import Verdict
 _TEST_BUDGET = 6000
 _MIN_TOGGLE_COUNT, _MAX_TOGGLE_COUNT = 2, 7
 # A set counts if it allows less than this share of the effect given the parents.
-_MAX_REMAINING_SHARE = 0.5
+_MAX_REMAINING_SHARE = 0.75
 _MAX_SET_COUNT = 2
 
 
