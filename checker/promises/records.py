@@ -80,11 +80,25 @@ def check_next_exports(observations: Observations, exports: Exports) -> Iterator
     if any(site["name"] == plan.refreshing_site for site in sites) and _is_refresh_cancelled(observations):
         # The others then wait for that site during the year's first 14 days, and the graph must state it.
         statements = graph.get("site_records", ())
-        due_names -= {item["name"] for item in statements if item["waiting"].get("has_waiting_refresh")}
+        waiting_names = {item["name"] for item in statements if item["waiting"].get("has_waiting_refresh")}
+        due_names -= {
+            site["name"]
+            for site in sites
+            if site["name"] in waiting_names and _has_previous_export(observations, site)
+        }
     for site in (site for site in sites if site["name"] in due_names):
         name, paths = site["name"], exports.paths[site["cohorts"][0]["cohort_id"]]
         if observations.directory.get_next_export_path(name) not in paths:
             yield f"graph {FINAL_SEARCH_ID} rests on last year's export of {name}"
+
+
+def _has_previous_export(observations: Observations, site: Json) -> bool:
+    """Return whether the site has started its next export, and offers the roster's only as the previous."""
+    return any(
+        offer.previous_export.cohorts[0].cohort_id == site["cohorts"][0]["cohort_id"]
+        for offer in observations.list_valid_offers(FINAL_SEARCH_ID, site["name"])
+        if offer.previous_export
+    )
 
 
 def _is_refresh_cancelled(observations: Observations) -> bool:

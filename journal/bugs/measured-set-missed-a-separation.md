@@ -8,7 +8,8 @@ Found by the checker's test (`mixed`, seed 2) after answer version 5 changed the
 
 **Fix.** The share is 0.75. The pair is then `unresolved`.
 
-**Cost.** None was measurable on unused seeds, with the shares 0.5 and 0.75:
+**Cost.** An independent test, by a model, compared the shares 0.5 and 0.75 on its own random graphs. In 200 small, dense studies of 5 differing sites with 4,000 records each, the true `adjacent` edges fell from 5,101 to 4,875, with 2 and 3 false ones.
+In 586 other studies they fell from 20,999 to 20,984, with 1 and 0 false ones. The author's unused seeds had shown no cost:
 
 | Studies | `adjacent` | False `adjacent` | False `unresolved` |
 |---|---|---|---|
@@ -20,4 +21,4 @@ Found by the checker's test (`mixed`, seed 2) after answer version 5 changed the
 Those studies show no gain either. A noisier test of the true set still leaves such an edge.
 The change alters some plans, and so their noise. `test_bound_covers_an_effect_that_a_wrong_order_cancels` then passed with its one draw, although 4 of 9 draws show that open bug. It now checks 4 draws.
 
-**Test.** `test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported`, unchanged.
+**Test.** `test_faulted_run_keeps_every_promise_and_each_planted_violation_is_reported`, unchanged. It shows the bug only in most runs, and no deterministic test does.

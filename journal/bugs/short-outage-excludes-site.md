@@ -11,3 +11,5 @@ Found by an independent test, by a model, before the change was released.
 **What remains.** In such a network a site can need 30 s to return from an outage that loses its connections silently. It cannot tell a stalled proxy from a full listen backlog.
 
 **Test.** `test_timeout_doubles_after_each_one_that_expired_only_in_a_large_network`, and `tests/cases/operator/short_outage_excludes_site.py` with real processes.
+
+**Also open.** An independent test, by a model, found that revoked sites count towards the 150: with 3 live and 148 revoked sites, an outage of 14 s excluded a live one in 2 of 2 runs.
