@@ -8,8 +8,10 @@ Found by an independent test, by a model, before the change was released.
 
 **Fix.** A site doubles its timeouts only after the leader has asked for longer polls, which it does for over 150 sites.
 
-**What remains.** In such a network a site can need 30 s to return from an outage that loses its connections silently. It cannot tell a stalled proxy from a full listen backlog.
+**In large networks.** There a site can need 30 s to return from an outage that loses its connections silently, since it cannot tell a stalled proxy from a full listen backlog. So the leader adds those 30 s to the grace period whenever it asks for longer polls.
+An independent test, by a model, also found that revoked sites counted towards the 150. They no longer do.
 
-**Test.** `test_timeout_doubles_after_each_one_that_expired_only_in_a_large_network`, and `tests/cases/operator/short_outage_excludes_site.py` with real processes.
+**Cost.** With over 150 sites, a graph without a dead site is published 50 s after its death instead of 20 s.
 
-**Also open.** An independent test, by a model, found that revoked sites count towards the 150: with 3 live and 148 revoked sites, an outage of 14 s excluded a live one in 2 of 2 runs.
+**Tests.** `test_timeout_doubles_after_each_one_that_expired_only_in_a_large_network`, `test_grace_period_of_a_large_network_covers_the_extended_timeouts` and `test_revoked_sites_do_not_lengthen_the_polls`.
+`tests/cases/operator/short_outage_excludes_site.py` has real processes, also with `EXTRA_SITES`.

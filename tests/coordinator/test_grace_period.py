@@ -228,6 +228,20 @@ def test_heartbeat_keeps_a_site_connected(cluster, create_site, disconnect_site)
     assert service.queues[site.name].is_connected(service.clock.get_time())
 
 
+@pytest.mark.parametrize(("polls_per_second", "is_lost"), [(10_000, True), (0.1, False)])
+def test_grace_period_of_a_large_network_covers_the_extended_timeouts(
+    cluster, create_site, disconnect_site, monkeypatch, polls_per_second, is_lost
+):
+    monkeypatch.setattr(dispatch, "_IDLE_POLLS_PER_SECOND", polls_per_second)
+    monkeypatch.setattr(dispatch, "MAX_EXTENDED_TIMEOUT", 10_000.0)
+    disconnect_site(site := create_site().start(), silence=15_000)
+    service = cluster.nodes["replica-1"].get_leader().site_service
+    wait_until(lambda: service.get_poll_duration() == dispatch.choose_poll_duration(1))
+    collector = AnswerCollector(None, service, None, Requester("search", "id", "analyst"))
+    exclusion = collector.check_timeout(site.name, collector.get_time(), "made no progress")
+    assert exclusion.detail.startswith("the site was offline") == is_lost
+
+
 def test_upgrade_removes_only_the_earlier_default_timeout_of_schedules():
     state = State("", identities={}, sites={}, replica_urls={}, format_version=8)
     for timeout in (300.0, 900.0):
@@ -244,14 +258,14 @@ def test_unknown_required_variable_is_refused(cluster):
 
 def test_silence_continues_at_a_new_leader():
     queue = dispatch.SiteQueue(now=1000, silent_since=990)
-    assert queue.is_disconnected(1000) and not queue.is_lost(1009) and queue.is_lost(1010)
+    assert queue.is_disconnected(1000) and not queue.is_lost(1009, 20) and queue.is_lost(1010, 20)
     assert not queue.check_overdue(waiting_since=1000, timeout=300, now=1289)
     assert queue.check_overdue(waiting_since=1000, timeout=300, now=1290)
 
 
 def test_site_that_restarted_during_an_election_gets_time_to_connect():
     queue = dispatch.SiteQueue(now=1000, silent_since=0)
-    assert not queue.is_lost(1004) and queue.is_lost(1005)
+    assert not queue.is_lost(1004, 20) and queue.is_lost(1005, 20)
 
 
 def test_overloaded_event_loop_is_no_silence_of_a_site(monkeypatch):

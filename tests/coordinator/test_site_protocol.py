@@ -240,7 +240,17 @@ def test_leader_of_many_sites_asks_for_longer_polls(cluster, create_site, monkey
     site.send_offer()
     assert get_poll_duration() == messages.POLL_DURATION
     monkeypatch.setattr(dispatch, "_IDLE_POLLS_PER_SECOND", 0.1)
-    assert get_poll_duration() == messages.MAX_POLL_DURATION
+    wait_until(lambda: get_poll_duration() == messages.MAX_POLL_DURATION)
+
+
+def test_revoked_sites_do_not_lengthen_the_polls(cluster, create_site, monkeypatch):
+    site, service = create_site(), cluster.nodes["replica-1"].get_leader().site_service
+    state = cluster.nodes["replica-1"].services.store.state
+    site_count = sum(not state.is_revoked(name) for name in state.sites)
+    monkeypatch.setattr(dispatch, "_IDLE_POLLS_PER_SECOND", site_count - 0.5)
+    wait_until(lambda: service.get_poll_duration() > messages.POLL_DURATION)
+    api.REVOKE_IDENTITY.call(cluster.admin, name=site.name)
+    wait_until(lambda: service.get_poll_duration() == messages.POLL_DURATION)
 
 
 def test_site_whose_charge_arrives_while_its_polls_time_out_is_connected(cluster, create_site):

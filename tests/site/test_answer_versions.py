@@ -10,6 +10,7 @@ from fedcausal.protocol.encoding import decode_arrays
 from fedcausal.protocol.queries import SUMMARY_QUERIES, MomentQuery
 from fedcausal.protocol.roster import MIN_ANSWER_CODE_VERSION
 from fedcausal.queries.moment import kind
+from fedcausal.site.status import build_site_report
 from fedcausal.site.storage.answer_store import AnswerStore
 from testbed.coordinator_cluster import wait_until
 from tests.support.site_harness import FIT_QUERIES, SCREENING_QUERIES
@@ -64,6 +65,7 @@ def restart_without_earlier_answers(network, coordinator):
     for path in site.directory.answers_path.parent.glob("answers.sqlite*"):
         path.unlink()
     restart_site(site, coordinator)
+    return site
 
 
 def test_lost_answers_of_the_earlier_version_return_from_the_coordinator(network, coordinator):
@@ -82,3 +84,15 @@ def test_lost_answers_of_the_earlier_version_are_never_released_again(network, c
     with patch.object(coordinator, "_read_paid_answer", return_value=response):
         assert "needs a changed export" in coordinator.request_answers(FIT_QUERIES[:1]).detail
     assert coordinator.all_charges == charges
+
+
+def test_status_reports_a_lost_answer_until_it_returns(network, coordinator):
+    def list_required_codes():
+        return [step.code for step in build_site_report(site.directory, 5).steps if step.is_required]
+
+    site = restart_without_earlier_answers(network, coordinator)
+    with patch.object(coordinator, "_read_paid_answer", return_value=encode_message(PaidAnswer())):
+        coordinator.request_answers(FIT_QUERIES[:1])
+    assert list_required_codes() == ["answer_lost"]
+    assert list(coordinator.request_answers(FIT_QUERIES[:1])) == [FIT_QUERIES[0]]
+    assert list_required_codes() == []

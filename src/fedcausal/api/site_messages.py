@@ -77,6 +77,8 @@ MAX_BATCH_BYTES = 8 << 20
 POLL_DURATION = 1.0
 # The leader of many sites asks for longer polls, up to this. See `WorkUpdate.poll_duration`.
 MAX_POLL_DURATION = 2.5
+# A site that is asked for longer polls doubles each timeout that expires, up to this many seconds.
+MAX_EXTENDED_TIMEOUT = 30.0
 # A replica holds a request for LEADER_PATH for at most this many seconds.
 LEADER_WATCH_DURATION = 20.0
 

@@ -105,6 +105,7 @@ def _iterate_study_steps(directory: SiteDirectory, study: Study | None) -> Itera
     authority = build_authority(forecast.config, directory.read_keys(), forecast.site_config)
     yield from _iterate_calendar_steps(directory, forecast, authority, study)
     yield from _iterate_budget_steps(directory, authority, forecast.charges)
+    yield from _iterate_mismatch_steps(directory, forecast, authority, study)
     if lost := list_lost_retractions(directory, config):
         cause = f"New patients cannot be added without the retracted addition {lost[0].export_path}."
         yield Step("retraction_lost", cause, _format_command(directory, "recover", "EXPORT"), False)
@@ -140,6 +141,21 @@ def _iterate_budget_steps(
         yield Step("export_refused", "The budget cannot pay the export's remaining answers.", command)
     elif exclude_unaffordable_additions(authority, charges).exports[0].cohorts != export.cohorts:
         yield Step("additions_refused", "The budget cannot pay the newest additions.", command, False)
+
+
+def _iterate_mismatch_steps(
+    directory: SiteDirectory, forecast: Forecast, authority: Authority, study: Study | None
+) -> Iterator[Step]:
+    cohort_ids = {path.stem for path in directory.mismatch_directory.glob("*")}
+    exports = *authority.exports[:1], *authority.populations
+    if any(cohort.cohort_id in cohort_ids for export in exports for cohort in export.cohorts):
+        cause = (
+            "The service cannot reproduce a paid answer, and refuses queries until a changed export starts."
+        )
+        if forecast.config.waiting_snapshot:
+            yield Step("answer_lost", cause, _find_waiting_command(directory, forecast, study))
+        else:
+            yield Step("answer_lost", cause, _format_command(directory, "snapshot", "DATA"))
 
 
 def _find_waiting_command(directory: SiteDirectory, forecast: Forecast, study: Study | None) -> str:

@@ -13,10 +13,10 @@ from fedcausal.api.site_messages import Requester
 from fedcausal.coordinator.sites.dispatch import (
     OFFLINE_TIMEOUT,
     PROGRESS_TIMEOUT,
-    RESTART_GRACE_PERIOD,
     START_GRACE_PERIOD,
     Batch,
     EncodedQueries,
+    choose_grace_period,
 )
 from fedcausal.coordinator.sites.exclusions import find_departure
 from fedcausal.coordinator.sites.service import SiteService
@@ -24,6 +24,9 @@ from fedcausal.coordinator.state.store import Store
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.queries import compute_query_id
 from fedcausal.protocol.roster import ExcludedSite
+
+# The detail of an exclusion that is provisional until the site is lost. A new leader recognizes it by this.
+DISCONNECTION_PREFIX = "the site lost its connection during the search"
 
 _MIN_CHECK_INTERVAL = 0.02
 # For each waiting search or fit, and for all together.
@@ -49,12 +52,6 @@ class _Demand:
     requested_at: float
 
 
-def describe_disconnected_site(name: str) -> ExcludedSite:
-    """This exclusion is provisional until the site is lost. A new leader recognizes it by its detail."""
-    detail = f"the site lost its connection during the search; the grace period is {RESTART_GRACE_PERIOD:g} s"
-    return ExcludedSite(name, "timeout", detail)
-
-
 class AnswerCollector:
     """A failure is not final: a site that answers late becomes ready again."""
 
@@ -78,6 +75,9 @@ class AnswerCollector:
 
     def get_time(self) -> float:
         return self._service.clock.get_time()
+
+    def get_grace_period(self) -> float:
+        return choose_grace_period(self._service.get_poll_duration())
 
     async def collect_answers(self, keys: Sequence[AnswerKey]) -> list[ExcludedSite]:
         """Return the sites that failed, once every other site's answers are stored in the log."""
@@ -156,10 +156,12 @@ class AnswerCollector:
         queue, now = self.queues[site], self.get_time()
         # A site of an earlier release is silent while it downloads a batch or seals additions.
         uses_connection = self._uses_connection and queue.sends_heartbeats
-        if uses_connection and queue.is_lost(now):
-            return ExcludedSite(site, "timeout", f"the site was offline for over {RESTART_GRACE_PERIOD:g} s")
+        grace_period = self.get_grace_period()
+        if uses_connection and queue.is_lost(now, grace_period):
+            return ExcludedSite(site, "timeout", f"the site was offline for over {grace_period:g} s")
         if uses_connection and queue.is_disconnected(now) and site not in self.awaited_names:
-            return describe_disconnected_site(site)
+            detail = f"{DISCONNECTION_PREFIX}; the grace period is {grace_period:g} s"
+            return ExcludedSite(site, "timeout", detail)
         if not queue.check_overdue(waiting_since, self.site_timeout, now):
             return Readiness.PENDING
         return ExcludedSite(site, "timeout", f"the site {description} for {self.site_timeout:g} s")
@@ -167,7 +169,7 @@ class AnswerCollector:
     def wait_for_contact(self, exclusion: ExcludedSite, waiting_since: float) -> Readiness | ExcludedSite:
         """Return `exclusion` unless the site may be starting, and about to replace its offer."""
         queue, now = self._service.queues[exclusion.name], self.get_time()
-        if self._uses_connection and queue.is_lost(now):
+        if self._uses_connection and queue.is_lost(now, self.get_grace_period()):
             return exclusion
         timeout = min(self.site_timeout, START_GRACE_PERIOD)
         has_waited = now - waiting_since >= min(timeout, OFFLINE_TIMEOUT)

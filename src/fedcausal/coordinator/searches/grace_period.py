@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Coroutine, Iterable
 from typing import Any, TypeVar
 
-from fedcausal.coordinator.searches.collection import AnswerCollector, describe_disconnected_site
+from fedcausal.coordinator.searches.collection import DISCONNECTION_PREFIX, AnswerCollector
 from fedcausal.protocol.roster import ExcludedSite
 
 _CHECK_INTERVAL = 0.05
@@ -22,9 +22,7 @@ class GracePeriod:
     def __init__(self, collector: AnswerCollector, excluded: Iterable[ExcludedSite]) -> None:
         self._collector = collector
         # The sites that may still return in time.
-        self.site_names = [
-            site.name for site in excluded if site.detail == describe_disconnected_site(site.name).detail
-        ]
+        self.site_names = [site.name for site in excluded if site.detail.startswith(DISCONNECTION_PREFIX)]
 
     async def run_unless_returned(self, work: Coroutine[Any, Any, _Result]) -> _Result:
         """Return the result of `work`, or cancel it and raise SiteReturnedError."""
@@ -52,4 +50,5 @@ class GracePeriod:
             # Otherwise a site that keeps disconnecting would discard work without end.
             self._collector.awaited_names.update(returned_names)
             raise SiteReturnedError(f"sites {returned_names} have returned")
-        self.site_names = [name for name in self.site_names if not queues[name].is_lost(now)]
+        grace_period = self._collector.get_grace_period()
+        self.site_names = [name for name in self.site_names if not queues[name].is_lost(now, grace_period)]

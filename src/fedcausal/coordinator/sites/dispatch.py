@@ -9,6 +9,7 @@ import msgspec
 from fedcausal.api.site_messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_QUERY_COUNT,
+    MAX_EXTENDED_TIMEOUT,
     MAX_HELD_BATCH_COUNT,
     MAX_POLL_DURATION,
     POLL_DURATION,
@@ -61,6 +62,11 @@ def choose_poll_duration(site_count: int) -> float:
     return min(max(site_count / _IDLE_POLLS_PER_SECOND, POLL_DURATION), MAX_POLL_DURATION)
 
 
+def choose_grace_period(poll_duration: float) -> float:
+    """A site that is asked for longer polls also extends its timeouts, which delays its return."""
+    return RESTART_GRACE_PERIOD + (MAX_EXTENDED_TIMEOUT if poll_duration > POLL_DURATION else 0.0)
+
+
 def split_queries(cohort_id: str, queries: EncodedQueries) -> Iterator[tuple[str, list[str]]]:
     """Yield each batch's id and query ids. They do not depend on which answers are stored."""
     query_ids = iter(queries)
@@ -111,9 +117,9 @@ class SiteQueue:
         """A site that has yet to find a new leader is neither connected nor disconnected."""
         return now - self._silent_since >= OFFLINE_TIMEOUT
 
-    def is_lost(self, now: float) -> bool:
+    def is_lost(self, now: float, grace_period: float) -> bool:
         """A site may have restarted during the election, so it first gets time to find this leader."""
-        return now - self._silent_since >= RESTART_GRACE_PERIOD and now - self._created_at >= OFFLINE_TIMEOUT
+        return now - self._silent_since >= grace_period and now - self._created_at >= OFFLINE_TIMEOUT
 
     def record_contact(self, now: float) -> None:
         self._last_contact_at = self._silent_since = now

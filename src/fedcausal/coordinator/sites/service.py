@@ -74,6 +74,8 @@ _SHORT_POLL_PERIOD = 3.0
 _SHORT_POLL_DURATION = 0.2
 # Seconds that a site which was online at the previous leader may take to connect, beyond OFFLINE_TIMEOUT.
 _RECONNECTION_DURATION = 2.0
+# Every poll and every check of a site needs the number of sites, which is cached for this many seconds.
+_SITE_COUNT_INTERVAL = 1.0
 # Apart from the default executor, so that signature checks never delay the log's disk writes.
 _VERIFICATION_EXECUTOR = ThreadPoolExecutor(max_workers=8, thread_name_prefix="verification")
 
@@ -106,6 +108,7 @@ class SiteService:
         self._new_work: dict[str, ChangeSignal] = defaultdict(ChangeSignal)
         self._offer_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._is_stopped = False
+        self._site_count, self._counted_at = 0, float("-inf")
         self._started_at = self.clock.get_time()
         self._inherited_searches = list(self._store.state.iterate_active_searches())
         # A site that times out sends its answers again. The repeat joins the first attempt.
@@ -115,6 +118,13 @@ class SiteService:
         self._is_stopped = True
         for signal in self._new_work.values():
             signal.notify()
+
+    def get_poll_duration(self) -> float:
+        """Revoked sites cannot poll, so they do not count."""
+        state, now = self._store.state, time.monotonic()
+        if now >= self._counted_at + _SITE_COUNT_INTERVAL:
+            self._site_count, self._counted_at = sum(not state.is_revoked(name) for name in state.sites), now
+        return choose_poll_duration(self._site_count)
 
     async def discard_idle_uploads(self) -> None:
         self.uploads.discard_idle_uploads(self.clock.get_time())
@@ -219,7 +229,7 @@ class SiteService:
             return WorkUpdate(needs_offer=True)
         now = self.clock.get_time()
         may_be_stale = poll.held_batch_ids and now < self._started_at + _SHORT_POLL_PERIOD
-        duration = choose_poll_duration(len(self._store.state.sites))
+        duration = self.get_poll_duration()
         deadline = time.monotonic() + (_SHORT_POLL_DURATION if may_be_stale else min(duration, poll.duration))
         self.queues[site].record_poll(poll, now)
         while True:

@@ -1,7 +1,9 @@
 """Turns a batch of queries into charged, signed answers. No other code signs an answer."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from fedcausal.api.site_messages import (
     ChargedAnswer,
@@ -57,11 +59,13 @@ class Releaser:
         ledger: ReplicatedLedger,
         computer: AnswerComputer,
         get_authority: Callable[[], Authority],
+        mismatch_directory: Path,
     ) -> None:
         self._keys = keys
         self._ledger = ledger
         self._computer = computer
         self._get_authority = get_authority
+        self._mismatch_directory = mismatch_directory
 
     def charge_offer(self) -> Authority:
         """Return the current authority, once the noisy counts that its offer depends on are charged."""
@@ -139,7 +143,11 @@ class Releaser:
     def _has_unpaid_answer(self, computed: ComputedBatch) -> bool:
         cohort_id, chain = computed.batch.cohort_id, self._ledger.chain
         paid = {query_id: chain.get_commitment(cohort_id, query_id) for query_id in computed.commitments}
-        if any(item not in (None, computed.commitments[query_id]) for query_id, item in paid.items()):
+        matches = {
+            query_id: item in (None, computed.commitments[query_id]) for query_id, item in paid.items()
+        }
+        self._record_matches(cohort_id, matches)
+        if not all(matches.values()):
             # Answers that were derived from the wrong one must not be charged later either.
             self._computer.discard_bodies(self._get_authority(), cohort_id)
             raise RefusalError(
@@ -148,6 +156,17 @@ class Releaser:
                 "computed that one, the site needs a changed export",
             )
         return None in paid.values()
+
+    def _record_matches(self, cohort_id: str, matches: Mapping[str, bool]) -> None:
+        """Only `site status` reads these files, so a failure to write one stops no answer."""
+        with suppress(OSError):
+            for query_id, is_match in matches.items():
+                path = self._mismatch_directory / f"{cohort_id}.{query_id}"
+                if is_match:
+                    path.unlink(missing_ok=True)
+                else:
+                    path.parent.mkdir(exist_ok=True)
+                    path.touch()
 
     def _sign_answer(self, computed: ComputedBatch, query: Query) -> ChargedAnswer:
         request, body = computed.requests[query], computed.bodies[query]

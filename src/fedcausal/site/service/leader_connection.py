@@ -23,7 +23,6 @@ _MIN_WATCH_INTERVAL = 0.01
 _MAX_ATTEMPT_COUNT = 16
 _HEARTBEAT_TIMEOUT = 10.0
 _MAX_CONNECT_TIMEOUT = 8.0
-_MAX_EXTENDED_TIMEOUT = 30.0
 # RuntimeError is raised once the connection is closed.
 _ATTEMPT_ERRORS = (
     httpx.RequestError,
@@ -39,10 +38,11 @@ def _extend_timeout(request: Request) -> Request:
     """Double the timeout after each one that expired.
 
     A retry costs a slow leader a TLS handshake. At a constant rate, the retries of 500 sites keep it slow.
-    A site then needs up to _MAX_EXTENDED_TIMEOUT to return from an outage, so only large networks do this.
+    A site then returns later from an outage, and its grace period is longer. Only large networks do this.
     """
     factor, timeout = 2 ** min(request.transfer.abandoned_count, 8), request.response_timeout
-    return replace(request, response_timeout=max(min(factor * timeout, _MAX_EXTENDED_TIMEOUT), timeout))
+    extended_timeout = min(factor * timeout, messages.MAX_EXTENDED_TIMEOUT)
+    return replace(request, response_timeout=max(extended_timeout, timeout))
 
 
 class LeaderConnection(Connection):

@@ -103,7 +103,7 @@ def _run_agent(
     loader = AuthorityLoader(directory, keys)
     with closing(AnswerStore(directory.answers_path)) as store:
         computer = AnswerComputer(directory, keys, ledger.chain, store, activity, thread_count)
-        releaser = Releaser(keys, ledger, computer, loader.get_authority)
+        releaser = Releaser(keys, ledger, computer, loader.get_authority, directory.mismatch_directory)
         publisher = OfferPublisher(directory, keys, link, loader, ledger, history, releaser)
         SiteAgent(link, loader, publisher, computer, releaser, activity, stop_event, set_studies).run(
             _STOP_TIMEOUT

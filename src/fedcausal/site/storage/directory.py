@@ -122,6 +122,11 @@ class SiteDirectory:
         return self.state_directory / "answers.sqlite"
 
     @property
+    def mismatch_directory(self) -> Path:
+        """Has the empty file COHORT_ID.QUERY_ID for each paid answer that the service cannot reproduce."""
+        return self.state_directory / "mismatches"
+
+    @property
     def offer_request_path(self) -> Path:
         """The service deletes this empty file and then commits its offer, even if that is unchanged."""
         return self.path / ".offer-request"
