@@ -8,6 +8,7 @@ Then for each trial, with a new directory TRIAL on the file system of WORK:
     python -m benchmarks.full_size snapshots STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size sites STUDY WORK MACHINE TRIAL [--faults] [--price run|epoch]
     python -m benchmarks.full_size search STUDY TRIAL [--tiers]
+    python -m benchmarks.full_size downloads STUDY TRIAL SEARCH_ID [--count 20]
     python -m benchmarks.full_size check STUDY WORK MACHINE TRIAL
     python -m benchmarks.full_size stop TRIAL
 With a copy of every machine's TRIAL/*.jsonl, each in its own directory:
@@ -92,6 +93,11 @@ def run_search(options):
     analyst.measure_search(options.study, options.trial, options.tiers)
 
 
+def run_downloads(options):
+    start_sampler(options)
+    analyst.measure_downloads(options.study, options.trial, options.name, options.count)
+
+
 def run_table(options):
     print(table.format_table(layout.read_layout(options.study), options.directories, options.link_megabits))
 
@@ -137,6 +143,7 @@ def main():
     for command in (replica, sites, add_command(run_inject, "study", "trial", "name")):
         command.add_argument("--leader-round", type=int, default=1, help="the leader fails after this round")
     add_command(run_search, "study", "trial").add_argument("--tiers", action="store_true")
+    add_command(run_downloads, "study", "trial", "name").add_argument("--count", type=int, default=20)
     add_command(run_check, "study", "work", "machine", "trial")
     add_command(run_snapshots, "study", "work", "machine", "trial")
     add_command(run_stop, "trial")

@@ -1,16 +1,19 @@
 """Times and scores the analyst's commands, and injects the faults."""
 
+import hashlib
+import shutil
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
 from benchmarks.clinical.scorer import format_errors, format_table, score_graph_file
 from benchmarks.clinical.truth import list_tiers, read_truth
 from benchmarks.full_size.layout import read_layout
-from benchmarks.full_size.machine import signal_process
+from benchmarks.full_size.machine import CLI_MODULE, signal_process
 from benchmarks.full_size.timeline import Span, record_span, write_span
 from benchmarks.site_failures import (
     LEADER_FAULT_DELAY,
@@ -124,3 +127,23 @@ def measure_search(study, trial_directory, has_tiers):
     with record_span(trial_directory, "verify"):
         command = [sys.executable, "-m", "fedcausal.cli.main", "verify", output_directory]
         print("exit code of verify:", subprocess.run(command, stdout=sys.stderr).returncode)
+
+
+def measure_downloads(study, trial_directory, search_id, download_count):
+    """Run `graph download` in `download_count` processes at once."""
+
+    def download_results(index):
+        directory, started_at = trial_directory / f"download-{index}", time.monotonic()
+        arguments = "graph", "download", search_id, "-o", directory
+        credential = "-c", study / "cluster/credentials/admin.json"
+        command = [sys.executable, "-m", CLI_MODULE, *arguments, *credential]
+        result = subprocess.run(command, capture_output=True, text=True)
+        seconds = time.monotonic() - started_at
+        if result.returncode:
+            return f"{seconds:.0f} s, exit code {result.returncode}: {result.stderr[-300:]}"
+        content = (directory / "evidence.zip").read_bytes()
+        shutil.rmtree(directory)
+        return f"{seconds:.0f} s, {len(content)} bytes, SHA-256 {hashlib.sha256(content).hexdigest()[:12]}"
+
+    with ThreadPoolExecutor(download_count) as threads:
+        print(*threads.map(download_results, range(download_count)), sep="\n")

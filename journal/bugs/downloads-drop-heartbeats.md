@@ -24,3 +24,8 @@ The earlier run had capped only the links between the hospitals and the replicas
 **Open.** With Reno, all 20 downloads succeeded within 222 s although the leader was killed after 70 s. But that kill caused two elections instead of one, and 2 records of a healthy site as offline. No graph lacked a site.
 
 **Test.** `test_responses_use_a_congestion_control_that_yields_to_loss` checks the option. No test shapes a link.
+
+## Question for separate machines
+
+Do 20 downloads of a full-size bundle, during a first search and with one replica killed halfway, still cause a second election or an offline record, and why? The local proxy has no loss and no congestion control, so only real links can show it.
+The smallest cluster has 3 replicas at 100 Mbit/s, 4 machines for 80 sites, of which 40 join before the second search, and 2 for the clients.
