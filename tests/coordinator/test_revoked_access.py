@@ -95,6 +95,18 @@ def test_restore_suspends_every_token_until_it_is_reinstated(cluster, tmp_path):
         get_name(credentials["revoked"])
 
 
+def test_restore_asks_for_lost_removals_before_any_token_is_reinstated(cluster, tmp_path):
+    run_command(cluster, "backup", tmp_path / "backup")
+    for replica_id in list(cluster.nodes):
+        cluster.stop_replica(replica_id)
+    address = f"--replica={format_address(cluster.addresses[0])}"
+    output = run_command(
+        cluster, "restore", tmp_path / "backup", cluster.directory, "-o", tmp_path / "new", address
+    )
+    steps, separator, _ = " ".join(output.split()).partition("`cluster reinstate`")
+    assert separator and all(f"`{name}`" in steps for name in ("study remove", "revoke", "delete-webhook"))
+
+
 def test_restore_is_refused_while_a_replica_runs(cluster, tmp_path):
     run_command(cluster, "backup", tmp_path / "backup")
     cluster.stop_replica("replica-1")

@@ -99,7 +99,8 @@ def test_command_line_detects_a_diverged_log_and_no_revoked_token_returns(create
     with pytest.raises(AuthorizationError, match="signature"):
         api.ACCEPT_ROLLBACK.call(earlier_admin, unsigned)
     assert "revive" in deployment.run_operator_command("accept-rollback", "--keep-tokens", exit_code=2)
-    assert "cluster reinstate" in deployment.run_operator_command("accept-rollback")
+    output = " ".join(deployment.run_operator_command("accept-rollback").split())
+    assert output.index("`study remove`") < output.index("cluster reinstate")
     with pytest.raises(UnavailableError, match="suspended"):
         api.LIST_SITES.call(deployment.connect(retry_timeout=0))
     with pytest.raises(AuthorizationError):

@@ -35,9 +35,10 @@ def build_settings(
     settings_file: Annotated[
         Path | None, _declare_setting("A JSON file of settings. The options below override it.", "--settings")
     ] = None,
-    alpha: Annotated[float | None, _declare_setting("The significance level.")] = None,
+    alpha: Annotated[float | None, _declare_setting("The significance level. The default is 0.01.")] = None,
     min_effect: Annotated[
-        float | None, _declare_setting("The smallest partial correlation that counts as dependence.")
+        float | None,
+        _declare_setting("The smallest partial correlation that counts as dependence. The default is 0.002."),
     ] = None,
     max_depth: Annotated[
         int | None,

@@ -8,7 +8,12 @@ import typer
 from fedcausal.cli import operator_identities, operator_replicas, operator_storage
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import print_json, print_line, print_table
-from fedcausal.cli.operator_options import AdminCredential, ReplicaAddresses, connect_as_admin
+from fedcausal.cli.operator_options import (
+    AdminCredential,
+    MonitorCredential,
+    ReplicaAddresses,
+    connect_as_admin,
+)
 
 cluster_app = typer.Typer(
     help="Create and administer a cluster of coordinator replicas.", no_args_is_help=True
@@ -94,11 +99,8 @@ def init_command(
 
 
 @cluster_app.command("status")
-def status_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
-    """Show the replicas and the sites. The exit code is 1 if the cluster is degraded.
-
-    The credential of a monitor or any other user is enough.
-    """
+def status_command(credential: MonitorCredential, as_json: JsonOption = False) -> None:
+    """Show the replicas and the sites. The exit code is 1 if the cluster is degraded."""
     from fedcausal.coordinator.cluster_report import inspect_cluster
 
     connection = connect_as_admin(credential)

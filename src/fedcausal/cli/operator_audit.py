@@ -10,6 +10,7 @@ import typer
 from fedcausal.cli.analyst_options import JsonOption
 from fedcausal.cli.analyst_output import format_time, print_json, print_line, print_table, print_warning
 from fedcausal.cli.durations import format_utc_time, parse_duration
+from fedcausal.cli.operator_options import AuditorCredential
 from fedcausal.protocol.errors import InputError
 
 if TYPE_CHECKING:
@@ -19,15 +20,7 @@ _TIME_HELP = "A duration before now, such as 12h, or a time such as 2027-01-31 o
 
 
 def audit_command(
-    credential: Annotated[
-        Path,
-        typer.Option(
-            "--credential",
-            "-c",
-            envvar="FEDCAUSAL_CREDENTIAL",
-            help="An auditor's or admin's credential file.",
-        ),
-    ],
+    credential: AuditorCredential,
     since: Annotated[str, typer.Option(help=_TIME_HELP)] = "7d",
     until: Annotated[str | None, typer.Option(help=_TIME_HELP, show_default="now")] = None,
     identity: Annotated[str | None, typer.Option(help="List only this identity's requests.")] = None,

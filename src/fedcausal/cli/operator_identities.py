@@ -12,6 +12,7 @@ from fedcausal.cli.durations import format_utc_time, parse_lifetime
 from fedcausal.cli.operator_options import (
     EXPIRES_HELP,
     AdminCredential,
+    AuditorCredential,
     CredentialOutput,
     IdentityName,
     connect_as_admin,
@@ -25,7 +26,7 @@ commands = typer.Typer()
 
 
 @commands.command("identities")
-def identities_command(credential: AdminCredential, as_json: JsonOption = False) -> None:
+def identities_command(credential: AuditorCredential, as_json: JsonOption = False) -> None:
     """List the sites, the users and the OpenID Connect sessions, with the state of their tokens."""
     from fedcausal.api import endpoints as api
     from fedcausal.api.sign_in import LIST_SESSIONS
@@ -114,7 +115,10 @@ def reinstate_command(
     ],
     credential: AdminCredential,
 ) -> None:
-    """Accept tokens again that `restore` or `accept-rollback` suspended."""
+    """Accept tokens again that `restore` or `accept-rollback` suspended.
+
+    Repeat any lost `study remove` first, because each identity keeps the studies of the restored state.
+    """
     from fedcausal.api import endpoints as api
 
     connection = connect_as_admin(credential)

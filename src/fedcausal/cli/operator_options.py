@@ -1,7 +1,7 @@
 """The options that the operator's commands share, and the credentials that they name."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -9,9 +9,15 @@ if TYPE_CHECKING:
     from fedcausal.coordinator.setup import Authority
     from fedcausal.transport.connection import Connection
 
-AdminCredential = Annotated[
-    Path,
-    typer.Option("--credential", "-c", envvar="FEDCAUSAL_CREDENTIAL", help="An admin's credential file."),
+
+def _declare_credential(help_text: str) -> Any:
+    return typer.Option("--credential", "-c", envvar="FEDCAUSAL_CREDENTIAL", help=help_text)
+
+
+AdminCredential = Annotated[Path, _declare_credential("An admin's credential file.")]
+AuditorCredential = Annotated[Path, _declare_credential("An auditor's or admin's credential file.")]
+MonitorCredential = Annotated[
+    Path, _declare_credential("The credential file of a monitor or any other user.")
 ]
 ClusterDirectory = Annotated[Path, typer.Argument(help="The directory that `cluster init` wrote.")]
 IdentityName = Annotated[str, typer.Argument(help="The name of a site or user.")]

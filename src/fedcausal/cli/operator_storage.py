@@ -18,6 +18,15 @@ from fedcausal.cli.operator_options import (
 
 commands = typer.Typer()
 
+# A restore and an accepted rollback both undo these. A reinstated token has the memberships of the old state.
+_LOST_CHANGES = (
+    "`cluster set-dictionary`, `invite`, `rotate`, `revoke`, `set-webhook` and `delete-webhook`; "
+    "`study create`, `study add` and `study remove`; and change of a schedule"
+)
+_SIGN_IN_STEP = (
+    "Single sign-on is off. Repeat `cluster set-oidc` only after the lost `study remove` commands."
+)
+
 
 @commands.command("backup")
 def backup_command(
@@ -67,9 +76,10 @@ def restore_command(
     print_table(["Replica directory", "URL"], rows)
     print_line(
         f"Start every replica. Only {layout.get_credential_path(RESTORE_ADMIN_NAME)} works at first. "
-        "With it, repeat any `cluster set-dictionary` that followed the backup. Then `cluster reinstate` "
-        "each identity whose token was not revoked or rotated after the backup."
+        f"With it, repeat each of these that followed the backup: {_LOST_CHANGES}. Only then "
+        "`cluster reinstate` each identity whose token was not revoked or rotated after the backup."
     )
+    print_line(_SIGN_IN_STEP)
     print_line("A site takes part again once it has connected. Searches that were unfinished have failed.")
     print_line(
         "Until `cluster confirm-consent`, the evidence of a site that has left is concealed, and a withdrawn "
@@ -83,7 +93,8 @@ def accept_rollback_command(
     keeps_tokens: Annotated[
         bool,
         typer.Option(
-            "--keep-tokens", help="Suspend no token, because the lost writes revoked or rotated none."
+            "--keep-tokens",
+            help="Suspend no token, because the lost writes changed no token and no study's members.",
         ),
     ] = False,
     cluster_directory: AuthorityDirectory = None,
@@ -98,9 +109,10 @@ def accept_rollback_command(
     authority = load_authority(cluster_directory, credential, "accept-rollback")
     print_line(f"Accepted that {accept_rollback(connection, authority, keeps_tokens)}.")
     print_line(
-        "Searches that were unfinished have failed. Repeat any lost `cluster set-dictionary`, `invite`, "
-        "`rotate`, `revoke` and `remove-replica`, and any lost change of a schedule."
+        f"Searches that were unfinished have failed. Repeat each lost {_LOST_CHANGES}. "
+        "Repeat a lost `cluster remove-replica` too."
     )
+    print_line(_SIGN_IN_STEP)
     if names := [item.name for item in api.LIST_IDENTITIES.call(connection) if item.is_suspended]:
         print_line("Then reinstate the other tokens. Omit each one that was revoked or rotated:")
         # `print_line` would wrap the command in a terminal.
@@ -113,7 +125,7 @@ def archive_command(
     before: Annotated[datetime.datetime, typer.Option(formats=["%Y-%m-%d"], help="A UTC date.")],
     credential: AdminCredential,
 ) -> None:
-    """Move the searches published before a date out of the cluster, as graph.json and evidence.zip."""
+    """Move the searches published before a date out of the cluster, with their bundles and verifiers."""
     from fedcausal.coordinator.archive import archive_searches
 
     search_ids = archive_searches(

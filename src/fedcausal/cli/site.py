@@ -144,7 +144,10 @@ def show_ledger(
 
 @site_app.command("withdraw")
 def withdraw_site(site_directory: SiteArgument) -> None:
-    """Stop releasing answers and leave new graphs, until the next approval. The service need not run."""
+    """Stop releasing answers and leave new graphs, until the next approval. The service need not run.
+
+    It covers every study, unless --study names a further one.
+    """
     from fedcausal.site.lifecycle import enrolment
     from fedcausal.site.storage.directory import SiteDirectory
 

@@ -23,7 +23,10 @@ def retract_export(
     ] = None,
     yes: YesOption = False,
 ) -> None:
-    """Take a wrong export or addition out of all new graphs at once. The service need not run."""
+    """Take a wrong export or addition out of all new graphs at once. The service need not run.
+
+    It covers every study, unless --study names a further one.
+    """
     from fedcausal.site.lifecycle.retraction_targets import find_target, list_copies
     from fedcausal.site.storage.directory import SiteDirectory
 

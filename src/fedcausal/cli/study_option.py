@@ -19,7 +19,7 @@ _StudyOption = Annotated[
 # For a steward, a forgotten variable must not limit a withdrawal to one study.
 _SiteStudyOption = Annotated[
     str | None,
-    typer.Option("--study", help="A further study, in place of the default one.", show_default=False),
+    typer.Option("--study", help="Apply the command to this further study alone.", show_default=False),
 ]
 
 

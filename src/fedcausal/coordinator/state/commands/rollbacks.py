@@ -82,8 +82,8 @@ class AcceptRollback(Command, frozen=True):
             raise InputError(f"rollback_id {self.rollback_id!r} is not that of the cluster's rollback")
         if self.keeps_tokens and rollback.has_lost_tokens:
             raise InputError(
-                "an identity was invited, rotated or revoked in the lost writes, so --keep-tokens could "
-                "revive a revoked token; repeat the command without it"
+                "the lost writes invited, rotated or revoked an identity, or changed a study's members, so "
+                "--keep-tokens could revive a revoked token or a removed member; omit the option"
             )
         admin = state.identities.get(self.admin_name)
         is_expiring = (
