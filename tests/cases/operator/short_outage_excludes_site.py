@@ -59,7 +59,7 @@ def check_outage():
                 assert cluster.call_api("DELETE", f"{path}/token")[0] < 300, f"DELETE {path} failed"
         time.sleep(5)
         proxy.is_stalled, started_at = True, time.monotonic()
-        cluster.submit_search("nightly", quorum={"site_fraction": 0.01, "record_fraction": 0.1})
+        cluster.submit_search("nightly", quorum={"site_fraction": 0.01, "record_fraction": 0.01})
         time.sleep(started_at + OUTAGE_SECONDS - time.monotonic())
         proxy.is_stalled = False
         log_event("the outage has ended")
