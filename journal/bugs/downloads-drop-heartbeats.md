@@ -29,3 +29,12 @@ The earlier run had capped only the links between the hospitals and the replicas
 
 Do 20 downloads of a full-size bundle, during a first search and with one replica killed halfway, still cause a second election or an offline record, and why? The local proxy has no loss and no congestion control, so only real links can show it.
 The smallest cluster has 3 replicas at 100 Mbit/s, 4 machines for 80 sites, of which 40 join before the second search, and 2 for the clients.
+
+`benchmarks.full_size` ran once for each packet size, on commit 7698274d, with 40 downloads of a bundle of 44 MB. The leader was killed after it had sent 310 MB. The second search had ended shortly before.
+
+| Largest packet | Downloads that succeeded | Seconds | Elections | Offline records | Bytes that the replicas sent, with headers and replication |
+|---|---|---|---|---|---|
+| 60,000 bytes | 40 | 104 | 3 | 0 | 3.0 GB |
+| 1,500 bytes | 40 | 100 | 1 | 0 | 2.5 GB |
+
+The earlier runs had packets of 60 kB too. A round trip of that link holds only 8 of them, so 20 connections overfill it even at their smallest windows, and no congestion control can yield. Ordinary packets do not show the fault.
