@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from fedcausal.api import endpoints as api
 from fedcausal.api.bundle_signing import create_bundle_key, sign_manifest
+from fedcausal.coordinator.state.commands.signatures import RecordBundleKey
 from fedcausal.coordinator.state.commands.sites import RecordAnswers
 from fedcausal.coordinator.storage.answer_segments import encode_answer_segment
 from fedcausal.evidence.bundle.archive import ANSWER_PREFIX, MANIFEST_NAME, SIGNATURE_NAME, BundleReader
@@ -13,6 +14,7 @@ from fedcausal.evidence.local_graph import LocalGraph
 from fedcausal.evidence.verification.trusted_keys import TrustedKey
 from fedcausal.evidence.verification.verifier import verify_bundle
 from fedcausal.protocol.encoding import compute_digest
+from fedcausal.protocol.endorsement import Revocations
 from fedcausal.protocol.graph_document import TestKey as Key
 from fedcausal.protocol.log_position import LogPosition
 from fedcausal.protocol.queries import SUMMARY_QUERIES, compute_query_id
@@ -80,6 +82,20 @@ def test_bundle_signed_by_a_removed_replica_is_not_verified(tmp_path):
     content = msgspec.json.encode(manifest)
     rewrite_members(path, {MANIFEST_NAME: content, SIGNATURE_NAME: sign_manifest(key, content)})
     assert verify_bundle(path, trusted_keys).outcome == "incomplete"
+
+
+def test_key_that_an_earlier_release_rotated_gets_a_plain_endorsement(cluster):
+    [(replica_id, node)] = cluster.nodes.items()
+    directory = cluster.layout.replica_directories[replica_id]
+    replica = KeyPair(*((directory / name).read_text() for name in ("certificate.pem", "key.pem")))
+    key = create_bundle_key(node.authority_pem, replica, Revocations(0, ("replica-9",)))
+    cluster.commit(RecordBundleKey(replace(key, plain_endorsement=None)))
+
+    wait_until(lambda: node.store.state.bundle_key.plain_endorsement)
+    stored = node.store.state.bundle_key
+    assert (stored.signing_key, stored.endorsement) == (key.signing_key, key.endorsement)
+    assert stored.plain_endorsement.public_key == key.endorsement.public_key
+    assert stored.plain_endorsement.revocations is None
 
 
 @pytest.mark.parametrize("signature", [b"", bytes(64)], ids=["earlier release", "invalid"])

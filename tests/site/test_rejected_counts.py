@@ -23,11 +23,21 @@ def test_replicas_without_epochs_get_the_answer_version_and_no_charge(network, c
     site = network.create_site().start()
     offer = coordinator.wait_for_offer()
     assert (offer.cohorts, offer.answer_code_version, coordinator.entries) == ((), ANSWER_CODE_VERSION, [])
-    site.directory.commit_command(Retract(site.directory.read_newest_snapshot().cohorts[0].directory_name))
-    coordinator.wait_for_offer(lambda offer: offer.status == "not_approved")
-    take_snapshot(site.path, generate_table(1), DICTIONARY)
-    coordinator.wait_for_offer()
     coordinator.entry_format_version = ENTRY_FORMAT_VERSION
+    coordinator.wait_for_offer(lambda offer: offer.cohorts)
+
+
+def test_approved_site_without_an_export_is_approved_to_replicas_without_epochs(network, coordinator):
+    """They then exclude it for its answer version, and do not blame its steward's approval."""
+    coordinator.entry_format_version = 0
+    site = network.create_site()
+    site.directory.commit_command(Retract(site.directory.read_newest_snapshot().cohorts[0].directory_name))
+    site.start()
+    offer = coordinator.wait_for_offer(lambda offer: True)
+    assert (offer.status, offer.cohorts, coordinator.entries) == ("approved", (), [])
+    coordinator.entry_format_version = ENTRY_FORMAT_VERSION
+    coordinator.wait_for_offer(lambda offer: offer.status == "no_export")
+    take_snapshot(site.path, generate_table(1), DICTIONARY)
     coordinator.wait_for_offer(lambda offer: offer.cohorts)
 
 

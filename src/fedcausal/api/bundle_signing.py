@@ -8,6 +8,7 @@ The key is replaced after each removal of a replica and each restore.
 import secrets
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
@@ -26,11 +27,22 @@ def create_bundle_key(
     authority_pem: str, replica: KeyPair, revocations: Revocations | None = None
 ) -> BundleKey:
     signing_key = secrets.token_bytes(32)
+    key = BundleKey(signing_key, _endorse_key(signing_key, authority_pem, replica, revocations))
+    return add_plain_endorsement(key, replica) if revocations else key
+
+
+def add_plain_endorsement(key: BundleKey, replica: KeyPair) -> BundleKey:
+    """It claims less than `key.endorsement`, so it gives a holder of the key no further authority."""
+    endorsement = _endorse_key(key.signing_key, key.endorsement.authority_pem, replica, None)
+    return replace(key, plain_endorsement=endorsement)
+
+
+def _endorse_key(
+    signing_key: bytes, authority_pem: str, replica: KeyPair, revocations: Revocations | None
+) -> Endorsement:
     public_key = credentials.get_public_key(signing_key)
     signature = credentials.sign_as_replica(replica, _encode_signed_key(public_key, revocations))
-    return BundleKey(
-        signing_key, Endorsement(authority_pem, replica.certificate_pem, public_key, signature, revocations)
-    )
+    return Endorsement(authority_pem, replica.certificate_pem, public_key, signature, revocations)
 
 
 def verify_manifest(manifest: bytes, signature: bytes, endorsement: Endorsement) -> str:

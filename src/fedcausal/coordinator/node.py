@@ -10,7 +10,7 @@ from pathlib import Path
 
 import httpx
 
-from fedcausal.api.bundle_signing import create_bundle_key
+from fedcausal.api.bundle_signing import add_plain_endorsement, create_bundle_key
 from fedcausal.coordinator.api_load import ApiLoad
 from fedcausal.coordinator.audit.database import AUDIT_DIRECTORY_NAME
 from fedcausal.coordinator.audit.trail import AuditTrail
@@ -164,11 +164,21 @@ class Node:
 
     async def rotate_bundle_key(self) -> None:
         """On the leader, replace a bundle key that a former replica has."""
+        state = self.store.state
         if self._leader and not self._has_current_bundle_key():
             revocations = self._build_revocations()
             key = create_bundle_key(self.authority_pem, self._key_pair, revocations)
             await self._leader.writer.commit(RecordBundleKey(key))
             logger.info("bundle key rotated", extra={"removed_replicas": revocations.replica_ids})
+        elif (
+            self._leader
+            and state.is_upgraded
+            and state.bundle_key
+            and state.bundle_key.lacks_plain_endorsement
+        ):
+            # An earlier release rotated this key.
+            key = add_plain_endorsement(state.bundle_key, self._key_pair)
+            await self._leader.writer.commit(RecordBundleKey(key))
 
     async def require_current_bundle_key(self) -> None:
         """A bundle that is signed between a removal and the key's rotation would not verify."""

@@ -29,6 +29,13 @@ class Endorsement(msgspec.Struct, frozen=True, omit_defaults=True):
         return (self.revocations or Revocations()).includes_all(revocations)
 
 
-class BundleKey(msgspec.Struct, frozen=True):
+class BundleKey(msgspec.Struct, frozen=True, omit_defaults=True):
     signing_key: bytes
     endorsement: Endorsement
+    # Only if `endorsement` has revocations: one of the same key without them.
+    # The releases before 0.7.0, which alone recompute their graphs, accept no other.
+    plain_endorsement: Endorsement | None = None
+
+    @property
+    def lacks_plain_endorsement(self) -> bool:
+        return self.endorsement.revocations is not None and self.plain_endorsement is None

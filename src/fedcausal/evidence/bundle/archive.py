@@ -29,6 +29,8 @@ from fedcausal.runtime.cores import count_usable_cores
 # A graph of an earlier test code version keeps the format of its release.
 BUNDLE_FORMAT_VERSION = 5
 FIRST_SIGNED_TEST_CODE_VERSION = 4
+# The release of an earlier version takes an endorsement with revocations for a forgery.
+_FIRST_REVOKING_TEST_CODE_VERSION = 7
 
 MANIFEST_NAME = "manifest.json"
 SIGNATURE_NAME = "manifest.sig"
@@ -67,11 +69,13 @@ class Signing(msgspec.Struct, frozen=True):
     published_at: float
 
 
-class Origin(msgspec.Struct, frozen=True):
+class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
     search_id: str
     # Unix time, by the leader's clock.
     published_at: float
     endorsement: Endorsement
+    # Only if `endorsement` omits the key's revocations, for the graph's own release: the one with them.
+    full_endorsement: Endorsement | None = None
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -154,7 +158,7 @@ def finish_bundle(
 
 
 def _write_first_members(archive: zipfile.ZipFile, content: BundleContent) -> Manifest:
-    digests, signing = {}, content.signing
+    digests = {}
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
     with ThreadPoolExecutor(thread_count, "bundle") as pool:
         members = _generate_members(content)
@@ -168,8 +172,15 @@ def _write_first_members(archive: zipfile.ZipFile, content: BundleContent) -> Ma
         digests=digests,
         irregular_names=content.irregular_names,
         verifier=dict(sorted(content.verifier.items())),
-        origin=Origin(signing.search_id, signing.published_at, signing.key.endorsement) if signing else None,
+        origin=_build_origin(content.signing, content.roster.test_code_version) if content.signing else None,
     )
+
+
+def _build_origin(signing: Signing, test_code_version: int) -> Origin:
+    key = signing.key
+    if key.plain_endorsement and test_code_version < _FIRST_REVOKING_TEST_CODE_VERSION:
+        return Origin(signing.search_id, signing.published_at, key.plain_endorsement, key.endorsement)
+    return Origin(signing.search_id, signing.published_at, key.endorsement)
 
 
 def _write_last_members(

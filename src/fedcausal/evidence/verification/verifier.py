@@ -208,7 +208,7 @@ class _Verifier:
         yield origin_check
         if trusted_keys is not None:
             origin = self._bundle.manifest.origin
-            endorsement = origin.endorsement if origin else None
+            endorsement = (origin.full_endorsement or origin.endorsement) if origin else None
             yield check_trusted_keys(
                 list_fingerprints(self.keys), cluster, trusted_keys, self._graph, endorsement
             )
@@ -280,6 +280,8 @@ class _Verifier:
         try:
             manifest, signature = map(bundle.read_member, (layout.MANIFEST_NAME, layout.SIGNATURE_NAME))
             cluster = verify_manifest(manifest, signature, origin.endorsement)
+            if (full := origin.full_endorsement) and verify_manifest(manifest, signature, full) != cluster:
+                raise InputError("the two endorsements of the bundle key name different clusters")
             date = time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(origin.published_at))
         except (InputError, OverflowError, OSError) as error:
             return build_check("origin", "", [str(error)]), ""

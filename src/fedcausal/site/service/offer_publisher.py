@@ -162,7 +162,7 @@ class OfferPublisher:
         offer = build_empty_offer(authority.config, self._keys)
         if authority.has_missing_records:
             return replace(offer, recovery_reason="missing_records")
-        return replace(offer, status="approved") if authority.exports else offer
+        return replace(offer, status="approved") if authority.status in ("approved", "no_export") else offer
 
     def _check_replicas(self, page: LedgerPage) -> None:
         self._ledger.check_replicas(page)

@@ -16,7 +16,12 @@ class RecordBundleKey(Command, frozen=True):
 
     def apply(self, state: State) -> None:
         revocations = self.key.endorsement.revocations or Revocations()
-        if not (state.bundle_key and state.bundle_key.endorsement.excludes_replicas(revocations)):
+        stored = state.bundle_key
+        if (
+            stored is None
+            or not stored.endorsement.excludes_replicas(revocations)
+            or (stored.lacks_plain_endorsement and stored.endorsement == self.key.endorsement)
+        ):
             state.bundle_key = self.key
 
 
