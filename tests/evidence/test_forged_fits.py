@@ -3,14 +3,16 @@
 import json
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.fit import run_fit
-from fedcausal.effects.fit_records import FitBudget, decode_fit, encode_fit
+from fedcausal.effects.fit_records import FIT_CODE_VERSION, FitBudget, decode_fit, encode_fit
 from fedcausal.effects.planning import plan_fits
 from fedcausal.effects.results import AbsentSite, EffectQuestion
 from fedcausal.evidence.bundle import archive
+from fedcausal.evidence.verification import fit_checks
 from fedcausal.evidence.verification import verifier as verification
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.epochs import Price
@@ -70,6 +72,27 @@ def test_every_altered_field_of_a_fit_is_found(fit, verify_fit):
     assert len(outcomes) > 150
     assert outcomes.pop(".plan.code_version") == "incomplete"
     assert {field for field, outcome in outcomes.items() if outcome != "failed"} <= CLUSTER_STATEMENTS
+
+
+@pytest.mark.parametrize("code_version", [FIT_CODE_VERSION - 1, FIT_CODE_VERSION - 2])
+def test_fit_of_an_earlier_release_is_verified_only_if_this_release_repeats_it(fit, verify_fit, code_version):
+    earlier = replace(fit, plan=replace(fit.plan, code_version=code_version))
+    assert verify_fit(encode_fit(earlier)) == "verified"
+    last_round = replace(fit.rounds[-1], answered_indices=fit.rounds[-1].answered_indices[1:])
+    assert verify_fit(encode_fit(replace(earlier, rounds=(*fit.rounds[:-1], last_round)))) == "incomplete"
+    assert verify_fit(encode_canonical(json.loads(encode_fit(earlier)) | {"added": 1})) == "incomplete"
+
+
+def test_only_an_earlier_release_may_lack_a_field_and_only_an_empty_one(fit, verify_fit):
+    def remove_filters(code_version):
+        cohorts = tuple(replace(item, filters=UNSET) for item in fit.plan.cohorts)
+        return replace(fit, plan=replace(fit.plan, code_version=code_version, cohorts=cohorts))
+
+    assert all(item.filters == () for item in fit.plan.cohorts)
+    assert verify_fit(encode_fit(remove_filters(3))) == "verified"
+    assert verify_fit(encode_fit(remove_filters(FIT_CODE_VERSION))) == "failed"
+    cohort, plan = fit.plan.cohorts[0], remove_filters(3).plan
+    assert not fit_checks._is_close(cohort, replace(cohort, merged_biases=(0.1,)), plan)
 
 
 def test_site_that_is_left_out_of_a_fit_must_be_named(search, verify_fit):

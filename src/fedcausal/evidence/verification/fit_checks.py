@@ -24,24 +24,39 @@ _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2e-4, 2e-6
 def check_fits(
     members: Sequence[bytes], roster: Roster, answers: AnswerSource, withheld_sites: Collection[str]
 ) -> Check:
-    """`members` has each encoded `Fit` of the bundle."""
-    problems = []
-    fits = [(decode_fit(member), member) for member in members]
-    current = [(fit, member) for fit, member in fits if fit.plan.code_version == FIT_CODE_VERSION]
-    for fit, member in current:
-        # Decoding skips unknown fields, which a reader of the file would take for verified.
-        if encode_fit(fit) != member:
-            problems.append(f"fit {fit.plan.fit_id} is not in canonical form")
-        try:
-            problems += [
-                f"fit {fit.plan.fit_id}: {item}" for item in _check_fit(fit, roster, answers, withheld_sites)
-            ]
-        except (FedcausalError, ValueError, LookupError, ArithmeticError) as error:
-            problems.append(f"fit {fit.plan.fit_id} cannot be repeated: {error}")
-    summary = f"the models, rounds and effects of {format_count(len(current), 'fit')} follow from the answers"
-    if other_count := len(fits) - len(current):
-        summary = f"{format_count(other_count, 'fit')} of another release could not be repeated"
-    return build_check("fits", summary, problems, is_partial=bool(other_count))
+    """`members` has each encoded `Fit` of the bundle.
+
+    A fit of an earlier release is unchecked, but not wrong, if this release computes another one.
+    """
+    problems, unchecked_count = [], 0
+    for member in members:
+        fit = decode_fit(member)
+        version, own_problems = (
+            fit.plan.code_version,
+            _list_problems(fit, member, roster, answers, withheld_sites),
+        )
+        if version == FIT_CODE_VERSION:
+            problems += own_problems
+        elif own_problems or not 0 < version < FIT_CODE_VERSION:
+            unchecked_count += 1
+    summary = f"the models, rounds and effects of {format_count(len(members), 'fit')} follow from the answers"
+    if unchecked_count:
+        summary = f"{format_count(unchecked_count, 'fit')} of another release could not be repeated"
+    return build_check("fits", summary, problems, is_partial=bool(unchecked_count))
+
+
+def _list_problems(
+    fit: Fit, member: bytes, roster: Roster, answers: AnswerSource, withheld_sites: Collection[str]
+) -> list[str]:
+    # Decoding skips unknown fields, which a reader of the file would take for verified.
+    problems = [] if encode_fit(fit) == member else [f"fit {fit.plan.fit_id} is not in canonical form"]
+    try:
+        problems += [
+            f"fit {fit.plan.fit_id}: {item}" for item in _check_fit(fit, roster, answers, withheld_sites)
+        ]
+    except (FedcausalError, ValueError, LookupError, ArithmeticError) as error:
+        problems.append(f"fit {fit.plan.fit_id} cannot be repeated: {error}")
+    return problems
 
 
 def _check_fit(
@@ -58,7 +73,9 @@ def _check_fit(
     expected = start_fit(fit.plan)
     for index, fit_round in enumerate(fit.rounds):
         # Each round continues from the stored one, whose coefficients the sites signed.
-        if expected.result or not _is_close(replace(fit_round, answered_indices=None), expected.rounds[-1]):
+        if expected.result or not _is_close(
+            replace(fit_round, answered_indices=None), expected.rounds[-1], fit.plan
+        ):
             yield f"round {index + 1} does not follow from the answers to the earlier rounds"
             return
         if fit_round.answered_indices is None:
@@ -69,7 +86,7 @@ def _check_fit(
         )
     # A fit that the cluster could not continue claims nothing.
     is_abandoned = expected.result is None and fit.result is not None and not fit.result.effects
-    if not is_abandoned and not _is_close(fit.result, expected.result):
+    if not is_abandoned and not _is_close(fit.result, expected.result, fit.plan):
         yield "its effects do not follow from the answers to its last round"
 
 
@@ -91,12 +108,17 @@ def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) ->
     return position == (prediction.model_index, prediction.model_count) and _is_close(
         (plan.estimand, plan.family, plan.main_term_count, plan.cohorts),
         (model.estimand, model.family, model.main_term_count, prediction.cohorts),
+        plan,
     )
 
 
-def _is_close(actual: object, expected: object) -> bool:
+def _is_close(actual: object, expected: object, plan: FitPlan) -> bool:
+    """An earlier release's `plan` may lack a later field, if this release leaves that field empty or 0."""
+
     def compare_values(first: object, second: object) -> bool:
         if isinstance(first, dict) and isinstance(second, dict):
+            if plan.code_version < FIT_CODE_VERSION:
+                second = {key: value for key, value in second.items() if value or key in first}
             return first.keys() == second.keys() and all(
                 compare_values(first[key], second[key]) for key in first
             )
