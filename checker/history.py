@@ -135,6 +135,10 @@ class Report(_Event, frozen=True):
         # The output of `cluster status` after a rollback, and that of `cluster accept-rollback`.
         "rollback_status",
         "rollback_acceptance",
+        # The operation `node` ran beside faults of the object store.
+        "store_operation",
+        # Every member was asked for every bundle. `content` is a `BundleAudit` as JSON.
+        "bundle_audit",
     ]
     node: str
     start: float

@@ -106,7 +106,12 @@ def shorten_maintenance() -> None:
     from fedcausal.replication import maintenance, replica
 
     schedule = maintenance.MaintenanceSchedule(
-        check_seconds=1.0, snapshot_bytes=16 << 10, collection_seconds=10.0, scrub_seconds=30.0
+        check_seconds=1.0,
+        snapshot_bytes=16 << 10,
+        collection_seconds=10.0,
+        scrub_seconds=30.0,
+        object_listing_seconds=3.0,
+        object_scrub_seconds=30.0,
     )
     replica.MaintenanceSchedule = lambda: schedule  # type: ignore[assignment, misc]
 

@@ -24,6 +24,7 @@ from checker.probes import Probes, record_final_status
 from checker.rollback_scenario import RollbackScenario
 from checker.scenarios import Scenarios
 from checker.site_deaths import GROWING_SITE_COUNT, SiteDeaths
+from checker.store_scenario import STORE_STUDY_SIZE, StoreScenario
 from checker.study import StudySize, prepare_run
 from checker.supervisor import Supervisor
 from checker.workload import FIRST_SEARCH_ID, Workload
@@ -52,6 +53,7 @@ Profile = Literal[
     "minority_override",
     "rollbacks",
     "new_year",
+    "object_store",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -79,6 +81,7 @@ _IMPAIRED_PROFILES = (
     "minority_override",
     "rollbacks",
     "new_year",
+    "object_store",
 )
 # Each is too small to be sealed alone.
 _NIGHT_COUNT = 34
@@ -122,14 +125,22 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         size = replace(options.size, night_count=_NIGHT_COUNT * has_nights, has_next_year=has_fits)
         if has_site_deaths := options.profile == "site_deaths":
             size = replace(size, growing_site_count=GROWING_SITE_COUNT)
-        plan = prepare_run(directory, seed, size, addresses, has_impairments, earlier_python, is_combined)
+        if has_store := options.profile == "object_store":
+            size = STORE_STUDY_SIZE
+        has_short_retention = is_combined or has_store
+        plan = prepare_run(
+            directory, seed, size, addresses, has_impairments, earlier_python, has_short_retention
+        )
         # The stewards' commands run in this process.
         write_date(date_path := directory.get_date_path("stewards"))
         stack.enter_context(mock.patch.dict(os.environ, {DATE_FILE_VARIABLE: str(date_path)}))
         recorder = stack.enter_context(contextlib.closing(Recorder(directory.history_directory, "analysts")))
         supervisor = stack.enter_context(contextlib.closing(Supervisor(directory, recorder)))
+        store_scenario = StoreScenario(stack, supervisor) if has_store else None
         for name in [*plan.replica_urls, *plan.lifetime_rhos]:
             supervisor.start_node(name, has_late_sites and name in plan.replica_urls)
+        if store_scenario:
+            return store_scenario.run_steps()
         workload = Workload(
             directory, recorder, options.reader_count, None if has_site_deaths else SITE_TIMEOUT
         )

@@ -30,6 +30,7 @@ from checker.promises import (
     rollbacks,
     rounds,
     slow_parts,
+    stored_bundles,
     stored_only,
     support,
 )
@@ -101,6 +102,8 @@ def list_checks(observations: Observations, job_count: int = 1) -> dict[str, Ite
 
 
 def check_history(directory: RunDirectory, history: History, job_count: int = 1) -> Verdict:
+    if any(report.kind == "bundle_audit" for report in history.reports):
+        return _check_store_history(directory, history)
     observations = Observations(directory, history)
     violations = {promise: list(found) for promise, found in list_checks(observations, job_count).items()}
     violations["harness"] = _list_recording_gaps(observations)
@@ -116,6 +119,21 @@ def check_history(directory: RunDirectory, history: History, job_count: int = 1)
             for fault in history.faults
             if (fault.time, fault.node) == (condition.start, condition.node)
         ],
+    )
+
+
+def _check_store_history(directory: RunDirectory, history: History) -> Verdict:
+    """The profile `object_store` has no analysts' load, which the other promises need."""
+    counts = stored_bundles.count_store_events(directory, history)
+    violations = {
+        "P2": list(stored_bundles.check_stored_bundles(directory, history)),
+        "P5": list(stored_bundles.check_recovery(history)),
+        "harness": stored_bundles.list_recording_gaps(counts),
+    }
+    return Verdict(
+        seed=directory.read_plan().seed,
+        violations={key: found[:_MAX_LISTED_VIOLATION_COUNT] for key, found in violations.items() if found},
+        counts=dict(sorted(counts.items())),
     )
 
 
