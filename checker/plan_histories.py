@@ -4,6 +4,7 @@ python -m checker.plan_histories [--seeds 1 2 3] [--size 40,8,800000] [--process
 
 The oracle shares no plan with the study. Each study joins a clinical one with an independent block whose
 measurements share a product and a season. The coordinator's steps and the sites' answers run in one process.
+Every third seed is the history of a population, whose plans are renewed by other rules.
 The exit status is 1 if the histories have more wrong claims than chance allows, or confirm too few edges.
 """
 
@@ -29,6 +30,7 @@ from benchmarks.clinical.truth import list_tiers, read_truth
 from fedcausal.ingest.table import MemoryTable, load_table
 from fedcausal.protocol.dictionary import Dictionary, Tier, Variable, build_dictionary
 from fedcausal.protocol.graph_document import GraphDocument
+from fedcausal.protocol.population import Condition, Population
 from fedcausal.simulation.local_study import open_study
 from fedcausal.simulation.reference import open_tables
 from testbed.plan_history import PlanHistory
@@ -43,6 +45,8 @@ REMOVED_CAUSE, LATE_CAUSE, *_ = OWN_CAUSES.values()
 COMMON_CAUSES = ("zz_age", "zz_female", "zz_admitted")
 BLOCK_EDGES = {(cause, effect) for effect, own in OWN_CAUSES.items() for cause in (*COMMON_CAUSES, own)}
 BLOCK_NAMES = {name for edge in BLOCK_EDGES for name in edge}
+# Its variable has no cause, so the selection leaves the true graph as it is.
+POPULATION = Population("older", (Condition("zz_age", lower=-0.5),))
 
 # The numbers of variables, sites and rows.
 Size = tuple[int, int, int]
@@ -65,7 +69,8 @@ class Study:
         *self.founders, self.late_name = self.rng.permutation(sorted(self._tables)).tolist()
         # By site: the clinical rows that are not in its export.
         self._spare_rows: dict[str, NDArray[np.int64]] = {}
-        self.history = PlanHistory(_add_block(study.dictionary), {}, seed, START_DATE)
+        dictionary = replace(_add_block(study.dictionary), population=None if seed % 3 else POPULATION)
+        self.history = PlanHistory(dictionary, {}, seed, START_DATE)
         for name in self.founders:
             self.refresh_export(name)
 
@@ -76,11 +81,11 @@ class Study:
         if is_swapped:
             effect = list(OWN_CAUSES)[-1]
             columns["zz_age"], columns[effect] = columns[effect], columns["zz_age"]
-        self.history.refresh_export(name, MemoryTable(columns))
+        self.history.refresh_export(name, self._select_records(columns))
 
     def add_patients(self, name: str) -> None:
         if (rows := self._spare_rows.pop(name, None)) is not None:
-            self.history.add_patients(name, MemoryTable(self._generate_columns(name, rows, 180)))
+            self.history.add_patients(name, self._select_records(self._generate_columns(name, rows, 180)))
 
     def correct_export(self, name: str) -> None:
         """A wrong export takes part in one search, and is then retracted."""
@@ -111,7 +116,8 @@ class Study:
 
     def remove_variable(self, _: str) -> None:
         dictionary = self.history.dictionary
-        self.history.dictionary = dictionary.select_variables(set(dictionary.names) - {REMOVED_CAUSE})
+        remaining = dictionary.select_variables(set(dictionary.names) - {REMOVED_CAUSE})
+        self.history.dictionary = replace(remaining, population=dictionary.population)
         for name in self.founders[:2]:
             self.refresh_export(name)
 
@@ -140,6 +146,13 @@ class Study:
             + sum((mark == "tail") != (ends in BLOCK_EDGES) for ends, mark in marks),
             unresolved=sum(edge.status == "unresolved" for edge in graph.edges),
         )
+
+    def _select_records(self, columns: dict[str, Any]) -> MemoryTable:
+        if population := self.history.dictionary.population:
+            [condition] = population.conditions
+            is_selected = columns[condition.variable] >= condition.lower
+            columns = {key: values[is_selected] for key, values in columns.items()}
+        return MemoryTable(columns)
 
     def _generate_columns(self, name: str, rows: NDArray[np.int64], day_count: int) -> dict[str, Any]:
         rng, last_day = self.rng, (self.history.today - date(1970, 1, 1)).days

@@ -1,5 +1,6 @@
 """A consortium's exports over time, with the coordinator's steps and real answers, in one process."""
 
+import dataclasses
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Offer, OfferedExport, compute_dictionary_digest
+from fedcausal.api.site_messages import Offer, OfferedExport, OfferedPopulation, compute_dictionary_digest
 from fedcausal.coordinator.searches.steps import SiteView, decide_step
 from fedcausal.discovery.pipeline import run_analysis
 from fedcausal.discovery.planning import derive_plan_round
@@ -38,7 +39,10 @@ class _Site:
 
 
 class PlanHistory:
-    """The `StoredInputs` of its rosters. Each steward approves every dictionary, and is due each January."""
+    """The `StoredInputs` of its rosters. Each steward approves every dictionary, and is due each January.
+
+    If the dictionary has a population, the tables hold only its records, and the sites offer only it.
+    """
 
     def __init__(
         self,
@@ -143,7 +147,13 @@ class PlanHistory:
             refresh_epoch=get_epoch(date(current.sealed_on.year + 1, 1, 1)),
             can_sample=True,
         )
-        return SiteView(offer, site.charged_ids, site.stored_ids, self._record_counts)
+        view = SiteView(offer, site.charged_ids, site.stored_ids, self._record_counts)
+        if population := self.dictionary.population:
+            offer = replace(offer, populations=(OfferedPopulation(current),)).select_population(
+                population.name
+            )
+            return dataclasses.replace(view, offer=offer, omits_previous_export=bool(previous))
+        return view
 
     def _answer_requests(self, site: _Site, batches: Mapping[str, Sequence[str]]) -> None:
         """A cohort answers one query in each round."""

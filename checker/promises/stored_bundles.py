@@ -101,7 +101,9 @@ def count_store_events(directory: RunDirectory, history: History) -> Counter[str
         if fault.node == STORE_NAME:
             end = fault.time + fault.downtime
             counts.update(
-                f"{item.node}/{fault.kind}" for item in operations if fault.time < item.end and item.start < end
+                f"{item.node}/{fault.kind}"
+                for item in operations
+                if fault.time < item.end and item.start < end
             )
             counts[f"fault/store/{fault.kind}"] += 1
             counts[f"requests/{fault.kind}"] += int(fault.detail)
