@@ -155,6 +155,18 @@ In the first 14 days of a quarter, a graph keeps the previous exports of the ref
 
 The fit is still refused if the remaining sites are too small, as when the site with 91% of the records refreshes first.
 
+A further attempt planned the fit from the graph's marginals, and asked its rounds of the new exports. Its price would stay free to ask, and it needs no second roster. It ran in one process, with 4 sites and 8 seeds for each row.
+
+| Change between the exports | True slope | From the previous marginals | From the new export's own |
+|---|---|---|---|
+| None | 0.3 | 0.302; 8 of 8 intervals cover | 0.302; 8 |
+| The exposure's deviation grows by 15% | 0.3 | 0.301; 8 | 0.300; 8 |
+| None, with a confounder's level of 600 records at each site | 0 | 0.000; 8 | -0.008; 8 |
+| That level falls to 250 records, under the count gate | 0 | **0.062; 0** | 0.000; 8 |
+
+A site codes a suppressed level as another one, and only its new marginals show that the fit must filter it. So the fit needs those before it is planned, and asking for its price would charge the site and need it online.
+The attempt was dropped: a fit that names its absent sites is better than a wrong one.
+
 ## Outcomes under the count gate
 
 Twelve sites of 50,000 records with an outcome of 0.5% have 250 events each, and the marginals' gate needs about 400. Its margin keeps a refusal from revealing a count under the minimum, so it cannot be lowered without less noise or a larger delta.

@@ -31,6 +31,10 @@ The first two were found by an independent test that checked clients' records, b
 Such a site now counts with what its last roster measured. **Open:** a site that is down before its first answer still pauses the search until it returns. The coordinator has the same
 offers and answers whether that site measures the variable or not, and publishing can give a false edge. Test: `test_column_that_is_constant_everywhere_pauses_no_search`.
 
+An attempt counted a missing site only with the variables that its stored answers show. The expected failure then passed, and 4 of the other 25 cases of `test_quorum_history.py` failed:
+each stopped pausing for a required variable that only the missing site measures. A timeout would only delay that. The offer cannot say which columns are usable, because one record can decide it, and no charge covers that statement.
+Since no variable is required by default, only a search that asks for that variable waits.
+
 The same pause followed every unanswered addition or merge, as an independent test of this fix, by a model, found. The snapshot's answered cohorts now decide.
 The cost: if a site begins to measure a variable in an addition and fails before it answers, the graph lacks that variable, as the previous one did.
 Test: `test_unanswered_addition_or_merge_does_not_make_a_constant_column_count_as_lost`. A review, by a model, found that this first lost a variable that only a replaced pool
