@@ -81,11 +81,11 @@ class Study:
         if is_swapped:
             effect = list(OWN_CAUSES)[-1]
             columns["zz_age"], columns[effect] = columns[effect], columns["zz_age"]
-        self.history.refresh_export(name, self._select_records(columns))
+        self.history.refresh_export(name, MemoryTable(columns))
 
     def add_patients(self, name: str) -> None:
         if (rows := self._spare_rows.pop(name, None)) is not None:
-            self.history.add_patients(name, self._select_records(self._generate_columns(name, rows, 180)))
+            self.history.add_patients(name, MemoryTable(self._generate_columns(name, rows, 180)))
 
     def correct_export(self, name: str) -> None:
         """A wrong export takes part in one search, and is then retracted."""
@@ -146,13 +146,6 @@ class Study:
             + sum((mark == "tail") != (ends in BLOCK_EDGES) for ends, mark in marks),
             unresolved=sum(edge.status == "unresolved" for edge in graph.edges),
         )
-
-    def _select_records(self, columns: dict[str, Any]) -> MemoryTable:
-        if population := self.history.dictionary.population:
-            [condition] = population.conditions
-            is_selected = columns[condition.variable] >= condition.lower
-            columns = {key: values[is_selected] for key, values in columns.items()}
-        return MemoryTable(columns)
 
     def _generate_columns(self, name: str, rows: NDArray[np.int64], day_count: int) -> dict[str, Any]:
         rng, last_day = self.rng, (self.history.today - date(1970, 1, 1)).days

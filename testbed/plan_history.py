@@ -41,7 +41,7 @@ class _Site:
 class PlanHistory:
     """The `StoredInputs` of its rosters. Each steward approves every dictionary, and is due each January.
 
-    If the dictionary has a population, the tables hold only its records, and the sites offer only it.
+    If the dictionary has a population, the sites offer only that.
     """
 
     def __init__(

@@ -40,7 +40,8 @@ def test_one_wrong_history_is_not_averaged_away(own, expected):
     assert "history 19" in violation and expected in violation
 
 
-def test_history_of_two_years_ends_without_more_false_edges_than_a_new_plan():
-    own, new = compare_history((40, 4, 120_000), "development", 1, 1)
+@pytest.mark.parametrize("seed", [1, 3], ids=["all_records", "population"])
+def test_history_of_two_years_ends_without_more_false_edges_than_a_new_plan(seed):
+    own, new = compare_history((40, 4, 120_000), "development", 1, seed)
 
     assert own["false_adjacent"] <= new["false_adjacent"] and own["confirmed"] > new["confirmed"] / 2
