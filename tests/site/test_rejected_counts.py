@@ -20,7 +20,7 @@ def test_approval_returns_without_a_restart_after_one_rejected_count(network, co
 
 def test_replicas_without_epochs_get_the_answer_version_and_no_charge(network, coordinator):
     coordinator.entry_format_version = 0
-    site = network.create_site().start()
+    network.create_site().start()
     offer = coordinator.wait_for_offer()
     assert (offer.cohorts, offer.answer_code_version, coordinator.entries) == ((), ANSWER_CODE_VERSION, [])
     coordinator.entry_format_version = ENTRY_FORMAT_VERSION
