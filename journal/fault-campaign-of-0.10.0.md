@@ -71,7 +71,7 @@ No run lost a confirmed write, exceeded a budget, disclosed a record or differed
 | **New:** stewards may upgrade in any order, and earlier sites accept this release's plans and fits | operators.md | `upgrade_early_sites`, `upgrade_late_sites` |
 
 Each new check has a planted violation in `tests/support/planted_fits.py`. Only ordinary tests cover dictionary changes, lost checkpoints, a dishonest coordinator, single sign-on, webhooks, the object store, compute machines and the web app.
-The benchmarks cover the brief's scale and the accuracy.
+The benchmarks cover the full scale and the accuracy.
 
 ## Finds
 

@@ -12,7 +12,7 @@ It must then pass the checks of every separation. Without one, the pair is `unre
 
 **Cost.** Three unused registries have 4, 8 and 21 more `unresolved` pairs among 7,140, and lose no mark.
 
-**Limit.** The tester's three pairs are still `separated`, now with measured bounds of 0.04, 0.10 and 0.29. A [test without power](separation-without-power.md) can still miss an edge.
+**Limit.** The independent test's three pairs are still `separated`, now with measured bounds of 0.04, 0.10 and 0.29. A [test without power](separation-without-power.md) can still miss an edge.
 
 **Failed attempts.** Requiring the replacement to be under 3 standard errors, like others, left about 26 more pairs `unresolved` in each registry; without the main input's parents and with indirect inputs, about 50.
 Also trying the main input's own separator gained one pair in three studies.

@@ -11,4 +11,4 @@ Found by an independent test of the method, by a model. Release 0.4.0 has it too
 **Test.** `test_reason_does_not_deny_a_site_that_holds_part_of_the_separator` in `tests/discovery/test_oracle_search.py`. The registry was not searched again.
 
 **Open.** The same test found 12% to 58% fewer true `adjacent` edges than in 0.4.0 on `registry`, most of them withdrawn by `_check_incomplete_causes`.
-That check prevents false edges, and no narrower rule was tried. [Accuracy](../../docs/accuracy.md#consortia) has the tester's figures.
+That check prevents false edges, and no narrower rule was tried. [Accuracy](../../docs/accuracy.md#consortia) has the independent test's figures.

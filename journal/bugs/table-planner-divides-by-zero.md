@@ -8,4 +8,4 @@ Found by an independent test of the method, by a model.
 
 **Fix.** Such a separation gets no table, which could show nothing. **Cost:** none.
 
-**Test.** `test_table_planner_skips_a_separation_whose_set_fixes_an_end` in `tests/accuracy/test_withdrawal_rules.py`. Two of the tester's studies were repeated, and no longer warn.
+**Test.** `test_table_planner_skips_a_separation_whose_set_fixes_an_end` in `tests/accuracy/test_withdrawal_rules.py`. Two of the independent test's studies were repeated, and no longer warn.

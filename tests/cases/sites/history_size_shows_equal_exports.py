@@ -1,4 +1,4 @@
-"""Issue 44, rule 1: the size of the sealed history shows whether two unreleased exports are equal.
+"""The size of the sealed history shows whether two unreleased exports are equal.
 
 Both sites freeze the same file, the operator adds a variable, and both freeze again. No site is approved.
 Trigger: one patient's value differs in south's second file. Control: it does not.
