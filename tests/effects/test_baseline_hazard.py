@@ -71,14 +71,9 @@ TIED_TIMES = {
     "whole months in years": (12, 1 / 12, 0, 0),
     "visits every 50 days": (6, 50, 0, 0),
 }
-_OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no probe has the period of these ties"
-)
 
 
-@pytest.mark.parametrize(
-    "name", [*list(TIED_TIMES)[:-1], pytest.param("visits every 50 days", marks=_OPEN_BUG)]
-)
+@pytest.mark.parametrize("name", TIED_TIMES)
 def test_hazard_ratio_with_tied_times_is_that_of_the_cox_model(name):
     (horizon, step, first_share, first_time), frames = TIED_TIMES[name], []
 

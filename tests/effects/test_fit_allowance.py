@@ -146,3 +146,23 @@ def test_ledgers_show_the_site_that_a_round_of_a_lost_fit_lacked(is_late_answer_
     paid = PaidQueries(first, ledgers)
     assert paid.list_absent_sets()[is_late_answer_charged] == {"site_04"}
     assert paid.has_round(lost.rounds[1]) and not paid.has_round(advance_fit(first, answers).rounds[1])
+
+
+def test_ledgers_offer_every_pair_of_sites_whose_paid_answers_came_too_late():
+    consortium, _ = generate_study(Case(1, outcome_share=0.5, site_count=10, row_count=20_000))
+    budgets = {site.name: FitBudget(ALLOWANCE, ALLOWANCE) for site in consortium.roster.sites}
+    first = start_fit(plan := plan_fits(consortium, [QUESTION], budgets, 1.0)[0])
+    answers = consortium.source.get_answers(first.rounds[0].list_keys(plan))
+    lost = advance_fit(first, [*answers[:-2], None, None])
+    ledgers = {
+        site: list_round_charges(lost, 0, site) + list_round_charges(lost, 1, site)
+        for site in plan.site_names
+    }
+    paid = PaidQueries(first, ledgers)
+
+    def is_recovered(absent_sites):
+        pairs = zip(plan.site_names, answers, strict=True)
+        advanced = advance_fit(first, [None if site in absent_sites else answer for site, answer in pairs])
+        return paid.has_round(advanced.rounds[1])
+
+    assert list(filter(is_recovered, paid.list_absent_sets())) == [{"site_08", "site_09"}]

@@ -29,17 +29,22 @@ def test_fitted_interval_covers_the_mean_of_sites_whose_units_differ(x_scale, y_
     assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
 
 
-@mark_open_bug("all cohorts take the pooled step, which is 18 times too large for one of them")
-def test_odds_ratio_converges_if_one_site_has_another_unit():
+@pytest.mark.parametrize(
+    ("unit", "spread", "slope"), [(18, 1, 0.3), (88, 1, 1.2), (1 / 18, 1, 0.3), (1, 0.2, 1.2), (1, 3, 1.2)]
+)
+def test_odds_ratio_converges_if_one_site_has_another_unit_or_range(unit, spread, slope):
     def draw_columns(rng):
-        z, x = rng.normal(size=(2, 100_000))
-        y = rng.logistic(size=len(x)) < -1.5 + 0.3 * x + 0.5 * z
-        return {"x": next(remaining_scales) * (6 + x), "y": y, "z": z}
+        (z, x), (own_unit, own_spread) = rng.normal(size=(2, 100_000)), next(remaining_scales)
+        y = rng.logistic(size=len(x)) < -1.5 + slope * own_spread * x + 0.5 * z
+        return {"x": own_unit * (6 + own_spread * x), "y": y, "z": z}
 
-    remaining_scales = iter([18, 1, 1, 1])
+    remaining_scales = iter([(unit, spread), *[(1, 1)] * 3])
     study = create_study(draw_columns)
-    refusal = run_fit(study.plan_fits("x", "y", ("z",))[0], study.sites).result.refusal
-    check_promise(not refusal, str(refusal))
+    fit = run_fit(study.plan_fits("x", "y", ("z",))[0], study.sites)
+    assert not fit.result.refusal
+    slopes = np.log([site.estimate for site in fit.result.effects[0].sites]) * [unit, 1, 1, 1]
+    assert (np.abs(slopes - slope) * [min(spread, 1), 1, 1, 1]).max() < 0.06
+    assert not check_fits([encode_fit(decode_fit(encode_fit(fit)))], study.roster, study.sites, ()).problems
 
 
 def test_sites_with_one_unit_share_the_limits_of_uniform_and_skewed_variables():

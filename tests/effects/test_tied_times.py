@@ -1,4 +1,4 @@
-"""Hazard ratios whose times are rounded to a unit that does not divide the horizon, or only at some sites."""
+"""Hazard ratios whose times are tied at any spacing, or only at some sites."""
 
 import numpy as np
 import pytest
@@ -6,9 +6,6 @@ import pytest
 from fedcausal.effects.fit import run_fit
 from fedcausal.protocol.dictionary import FollowUp
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
-from tests.support.open_bugs import check_promise, mark_open_bug
-
-_OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="three other units take the probes")
 
 
 @pytest.mark.parametrize(
@@ -18,7 +15,8 @@ _OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="three 
         (180, (7, 7, 7, 7)),
         (5, (1, 1, 1, 0)),
         (5, (1, 0, 0, 0)),
-        pytest.param(60, (7, 7, 7, 7), marks=_OPEN_BUG),
+        (60, (7, 7, 7, 7)),
+        (180, (14, 45, 14, 45)),
     ],
 )
 def test_shorter_follow_up_with_tied_times_gives_no_effect(horizon, units):
@@ -41,7 +39,24 @@ def test_shorter_follow_up_with_tied_times_gives_no_effect(horizon, units):
     assert [len(item.tied_times) > 1 for item in fit.rounds[-1].baselines] == list(map(bool, units))
 
 
-@mark_open_bug("the first round's noise hides the probes")
+@pytest.mark.parametrize("is_censoring_tied", [True, False])
+def test_events_at_irregular_visits_give_no_effect(is_censoring_tied):
+    visits = np.array([30.0, 90.0, 180.0, 365.0, 1e6])
+
+    def draw_columns(rng):
+        drug = draw_binary(rng, -0.6)
+        times = visits[visits.searchsorted(rng.exponential(2000, ROW_COUNT))]
+        ends = rng.uniform(20, np.where(drug, 330, 800))
+        ends = (visits[visits.searchsorted(ends)] if is_censoring_tied else ends).clip(0, 365)
+        return {"drug": drug, "death": times <= ends, "death_days": np.minimum(times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "death_days", 365.0)])
+    fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.04, max_margin=0.08)
+    for baseline in fit.rounds[-1].baselines:
+        assert baseline.tied_times[1:] == pytest.approx(visits[:-1], abs=1)
+
+
 def test_small_sites_with_whole_years_have_an_interval_that_covers():
     def draw_columns(rng):
         drug = rng.random(15_000) < 0.35
@@ -56,4 +71,4 @@ def test_small_sites_with_whole_years_have_an_interval_that_covers():
         return any(item.combined.lower < 1 < item.combined.upper for item in effects)
 
     covered_count = sum(map(is_covered, range(20)))
-    check_promise(covered_count >= 18, f"{covered_count} of 20 fits have an interval that covers 1")
+    assert covered_count >= 18

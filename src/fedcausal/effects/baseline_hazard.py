@@ -10,7 +10,6 @@ interval of u that ends there, as in Breslow's rule, and the nearest polynomial 
 See journal/baseline-hazard.md.
 """
 
-import math
 from collections.abc import Sequence
 
 import msgspec
@@ -34,12 +33,10 @@ _MIN_RISK_SHARE = 0.01
 _FINE_MIDPOINTS = (np.arange(1024) + 0.5) / 1024
 # More distinct times have ties that are too small to bias a ratio, and a site's grid does not resolve them.
 MAX_TIED_COUNT = 100
-# Besides whole numbers: months and years in days, years in months, weeks in days, and months in years.
-_OTHER_TIME_UNITS = 30.44, 365.25, 12.0, 7.0, 1 / 12
-# The most by which the horizon differs from a multiple of such a unit, in that unit.
-_MAX_UNIT_REMAINDER = 0.2
-# A first round has one time term for the first tied time, and the others beyond its degree for the waves.
-_MAX_WAVE_COUNT = _MAX_DEGREE - _DEGREE_INCREMENT - 1
+# The most that the wave of `_list_probes` extends to each side of a time, as a share of the follow-up.
+_MAX_WAVE_WIDTH = 1 / 48
+# Likewise, how far before a tied time the cumulative hazard rises. It allows for the error of that time.
+_MAX_STEP_WIDTH = 1 / 160
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -47,11 +44,14 @@ class Baseline(msgspec.Struct, frozen=True):
     knots: tuple[float, ...]
     # The time terms of higher degrees are 0, so a site omits them.
     degree: int = _DEGREE_INCREMENT
-    # Ascending. All records up to the first of these times are tied, and so are those after one and up to the
-    # next. Later times are continuous. Unset before code version 5.
+    # Ascending. All records up to the first of these times are tied. If there are more, the hazard is 0
+    # between them, and otherwise the later times are continuous. Unset before code version 5.
     tied_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
-    # Whether the last time terms are those of `_list_probes`. Only a first round has them.
-    has_probes: bool | msgspec.UnsetType = msgspec.UNSET
+    # Set in the first Newton round only, whose last time terms are those of `_list_probes`: the ascending
+    # times that many records share. They are tied if the events share them too.
+    shared_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    # With `shared_times`: the share of the records that end at the first tied time, or 0 if none was found.
+    first_share: float | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def first_value(self) -> float:
@@ -63,11 +63,15 @@ def build_constant_baseline(end: float) -> Baseline:
     return Baseline(_round_knots(end * _KNOT_VALUES))
 
 
-def build_first_baseline(end: float, first_time: float | msgspec.UnsetType) -> Baseline:
+def build_first_baseline(end: float, first_time: float, shared_times: Array, first_share: float) -> Baseline:
     """`first_time` is that of `ModelCohort`."""
-    if first_time is msgspec.UNSET:
-        return build_constant_baseline(end)
-    return replace(build_constant_baseline(end), tied_times=(first_time,), has_probes=True)
+    times = shared_times[(shared_times > 2 * first_time) & (shared_times < end * (1 - 0.5 / MAX_TIED_COUNT))]
+    return replace(
+        build_constant_baseline(end),
+        tied_times=(first_time,),
+        shared_times=_round_knots(times),
+        first_share=round(first_share, 6),
+    )
 
 
 def list_time_terms(time_name: str, baseline: Baseline) -> list[Term]:
@@ -75,8 +79,8 @@ def list_time_terms(time_name: str, baseline: Baseline) -> list[Term]:
     values = np.zeros((_MAX_DEGREE, len(knots)))
     values[: baseline.degree] += _evaluate_terms(baseline, cumulative_hazards).T[1:].round(6)
     splines = [Spline(time_name, knots, tuple(row)) for row in values.tolist()]
-    if baseline.has_probes:
-        probes = _list_probes(time_name, knots[0], knots[-1])
+    if baseline.shared_times is not msgspec.UNSET:
+        probes = _list_probes(time_name, baseline)
         splines[-len(probes) :] = probes
     return [(spline,) for spline in splines]
 
@@ -85,41 +89,43 @@ def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
     """Return the times and their cumulative hazards. A spline is constant before its first knot."""
     if not baseline.tied_times:
         return baseline.knots, _KNOT_VALUES
-    first = baseline.tied_times[0]
-    knots = (first, *(knot for knot in baseline.knots if knot > first))
-    return knots, np.interp(knots, baseline.knots, _KNOT_VALUES).round(9)
+    first, ties = baseline.tied_times[0], np.array(baseline.tied_times)
+    if len(ties) == 1:
+        knots = (first, *(knot for knot in baseline.knots if knot > first))
+        return knots, np.interp(knots, baseline.knots, _KNOT_VALUES).round(9)
+    # A record that is censored between two tied times was last at risk at the earlier one.
+    widths = np.minimum(0.6 * np.diff(ties), _MAX_STEP_WIDTH * ties[-1])
+    steps = np.column_stack([ties[1:] - widths, ties[1:] - widths / 2]).ravel()
+    values = np.interp(ties, baseline.knots, _KNOT_VALUES).round(9).repeat(2)
+    return (first, *_round_knots(steps), baseline.tied_times[-1]), values
 
 
-def _list_probes(time_name: str, first_time: float, end: float) -> list[Spline]:
-    """Return the terms for `tied_times.py`: one wave for each time unit, and the first time's indicator.
-
-    A wave is 1 at the positive multiples of its unit, -1 halfway between them, and 0 at time 0.
-    """
-    probes = []
-    for unit in list_time_units(end):
-        peaks = np.arange(1.0, 2 * math.ceil(end / unit) + 1) / 2
-        values = (0.0, *np.where(peaks % 1, -1.0, 1.0).tolist())
-        probes.append(Spline(time_name, _round_knots(np.multiply(unit, [0.25, *peaks])), values))
-    return [*probes, Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))]
-
-
-def list_time_units(end: float) -> list[float]:
-    """Return the units to which the times of a follow-up up to `end` may be rounded, in ascending order."""
-    units = [1.0]
-    # The units that nearly divide the horizon come first, and get the length with which they divide it.
-    for remainder, unit in sorted((abs(math.remainder(end / unit, 1)), unit) for unit in _OTHER_TIME_UNITS):
-        units.append(end / max(round(end / unit), 1) if remainder < _MAX_UNIT_REMAINDER else unit)
-    return sorted([unit for unit in units if 2 <= end / unit <= MAX_TIED_COUNT][:_MAX_WAVE_COUNT])
-
-
-def tie_times(baseline: Baseline, unit: float) -> Baseline:
-    """Tie the times at the multiples of `unit`, unless it is 0."""
+def _list_probes(time_name: str, baseline: Baseline) -> list[Spline]:
+    """Return the terms for `tied_times.py`: the wave of any shared times, and the first time's indicator."""
     assert baseline.tied_times
-    first, end = baseline.tied_times[0], baseline.knots[-1]
-    if not (unit and 2 <= end / unit <= MAX_TIED_COUNT):
-        return baseline
-    times = np.multiply(unit, range(1, math.ceil(end / unit - 1e-6)))
-    return _limit_degree(replace(baseline, tied_times=(first, *_round_knots(times[times > first]), end)))
+    first_time = baseline.tied_times[0]
+    indicator = Spline(time_name, (first_time, 1.001 * first_time), (1.0, 0.0))
+    return [Spline(time_name, *build_wave(baseline)), indicator] if baseline.shared_times else [indicator]
+
+
+def build_wave(baseline: Baseline) -> tuple[tuple[float, ...], tuple[float, ...]]:
+    """Return the knots and values of a spline that is 1 at the shared times, and -1 between them.
+
+    It is 0 at the first tied time, and 1 at the end, which can be a shared time too.
+    """
+    assert baseline.tied_times and baseline.shared_times
+    first_time, end = baseline.tied_times[0], baseline.knots[-1]
+    peaks = np.array([first_time, *baseline.shared_times, end])
+    widths = np.minimum(0.45 * np.diff(peaks), _MAX_WAVE_WIDTH * end)
+    knots = np.column_stack([peaks[:-1] + widths, peaks[1:] - widths, peaks[1:]]).ravel()
+    return (first_time, *_round_knots(knots)), (0.0, *(-1.0, -1.0, 1.0) * len(widths))
+
+
+def tie_times(baseline: Baseline) -> Baseline:
+    """Tie the baseline's shared times."""
+    assert baseline.tied_times and baseline.shared_times
+    tied_times = (baseline.tied_times[0], *baseline.shared_times, baseline.knots[-1])
+    return _limit_degree(replace(baseline, tied_times=tied_times))
 
 
 def raise_first_hazard(baseline: Baseline, first_value: float) -> Baseline:

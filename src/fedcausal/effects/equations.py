@@ -203,7 +203,8 @@ def list_estimates(
     `terms` are those of the equations, without the intercept. `removed_square` is the mean square of a part
     of the predictor that the equations no longer have.
     """
-    sizes, steps = np.array([contrast.size for contrast in estimand.contrasts]), solution.steps
+    factors, steps = [item.cohort.exposure_factor or 1.0 for item in items], solution.steps
+    sizes = np.outer(factors, [contrast.size for contrast in estimand.contrasts])
     true_step, between_variances = estimate_true_step(solution)
     true_squares = np.maximum(true_step**2, solution.pooled.means**2 - solution.pooled.variances)
     curvature = _CURVATURE_SHARE * (measure_remaining_step(solution) ** 2 + removed_square) / 2

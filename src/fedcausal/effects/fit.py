@@ -1,22 +1,24 @@
 """The rounds of a fit, as pure functions of its plan and the sites' answers.
 
-Cheap rounds take Newton steps from coefficients of 0, until a step is small. The last round takes the rest of
-the price, and only its answers enter the estimate. So a fit never costs more than its plan says.
+Cheap rounds take Newton steps from coefficients of 0, until a step is small. For a hazard ratio, a cheap
+round before them finds the shared follow-up times. The last round takes the rest of the price, and only its
+answers enter the estimate. So a fit never costs more than its plan says.
 """
 
 import math
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedcausal.effects import equations
 from fedcausal.effects.baseline_hazard import (
+    build_constant_baseline,
     build_first_baseline,
     choose_degree,
     convert_equations,
-    tie_times,
     update_baseline,
 )
 from fedcausal.effects.equations import MAX_REMAINING_STEP, CohortSums, Solution
@@ -27,7 +29,8 @@ from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
 from fedcausal.effects.separation import bound_coefficient_growth
-from fedcausal.effects.tied_times import find_time_units, raise_first_hazards
+from fedcausal.effects.tied_times import raise_first_hazards, tie_shared_times
+from fedcausal.effects.time_spectrum import PERIOD_RATIO, decode_spectrum, find_shared_times
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
 from fedcausal.protocol.family_queries import FamilyQuery, Levels
@@ -45,6 +48,9 @@ _MAX_FINAL_LINEAR_STEP = 0.5
 # Newton's method overshoots for a rare outcome: from 0, it takes an odds ratio of 5 to a logarithm of 4.
 _MAX_STEP = 1.0
 _MAX_LOCAL_OFFSET = 0.5
+# The limit on the last step together with its variance between cohorts, which is mostly that of very noisy
+# terms. The allowance in the interval grows with the square of that total.
+_MAX_COHORT_STEP = 2 * MAX_REMAINING_STEP
 # Prior deviations of what one term adds to the predictor in a step.
 _FIRST_MAIN_STEP, _LATER_MAIN_STEP, _FURTHER_TERM_STEP = 0.3, 0.12, 0.04
 _MIN_FURTHER_Z_SCORE = 2.0
@@ -52,12 +58,11 @@ _MIN_FURTHER_Z_SCORE = 2.0
 
 def start_fit(plan: FitPlan) -> Fit:
     starts = ((0.0,) * plan.family.size,) * len(plan.cohorts)
-    baselines = tuple(
-        build_first_baseline(item.time_quantiles[-1], item.first_time)
-        for item in plan.cohorts
-        if item.time_quantiles
-    )
-    return Fit(plan, (FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts, baselines=baselines),))
+    fit_round = FitRound(share=CHEAP_ROUND_SHARE, coefficients=starts)
+    ends = [item.time_quantiles[-1] for item in plan.cohorts if item.time_quantiles]
+    if ends and plan.cohorts[0].first_time:
+        return Fit(plan, (replace(fit_round, spectrum_period=PERIOD_RATIO * max(ends)),))
+    return Fit(plan, (replace(fit_round, baselines=tuple(map(build_constant_baseline, ends))),))
 
 
 def resume_fit(fit: Fit) -> Fit:
@@ -79,6 +84,8 @@ def advance_fit(fit: Fit, answers: Sequence[Arrays | None]) -> Fit:
             "approval, left, or used up its allowance; run a new search, and fit on its graph"
         )
         return Fit(plan, rounds, FitResult(refusal=refusal))
+    if rounds[-1].spectrum_period:
+        return Fit(plan, (*rounds, _plan_probe_round(plan, rounds[-1], answers)))
     items = _decode_sums(plan, rounds[-1], answers)
     if rounds[-1].is_last:
         return Fit(plan, rounds, _build_result(plan, list(items.values()), indices))
@@ -103,6 +110,24 @@ def read_answers(
     keys = fit_round.list_keys(plan)
     answers = dict(zip(indices, source.get_answers([keys[index] for index in indices]), strict=True))
     return [answers.get(index) for index in range(len(keys))]
+
+
+def _plan_probe_round(plan: FitPlan, fit_round: FitRound, answers: Sequence[Arrays | None]) -> FitRound:
+    """Return the first Newton round of a hazard ratio. `answers` are those to the spectrum's `fit_round`."""
+    # The cohorts' queries differ only in their price.
+    query = fit_round.list_keys(plan)[0].query
+    assert isinstance(query, FamilyQuery) and fit_round.spectrum_period
+    spectra = {
+        index: spectrum
+        for index, answer in enumerate(answers)
+        if answer is not None and (spectrum := decode_spectrum(decode_family_answer(query, answer)))
+    }
+    shared_times, first_share = find_shared_times(spectra, fit_round.spectrum_period, len(plan.cohorts))
+    baselines = tuple(
+        build_first_baseline(cohort.time_quantiles[-1], cohort.first_time or 0.0, times, first_share)
+        for cohort, times in zip(plan.cohorts, shared_times, strict=True)
+    )
+    return FitRound(share=CHEAP_ROUND_SHARE, coefficients=fit_round.coefficients, baselines=baselines)
 
 
 def _decode_sums(
@@ -150,15 +175,16 @@ def _estimate_variance_ratio(plan: FitPlan, items: Sequence[CohortSums]) -> floa
 
 def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int, CohortSums]) -> FitRound:
     baselines, raised_baselines = rounds[-1].baselines, None
-    if baselines and baselines[0].has_probes:
-        baselines = tuple(map(tie_times, baselines, find_time_units(plan, items)))
+    is_first_step = all(item.spectrum_period for item in rounds[:-1])
+    if baselines and baselines[0].shared_times is not UNSET:
+        baselines = tie_shared_times(plan, baselines, items)
         items = {index: item._replace(baseline=baselines[index]) for index, item in items.items()}
         raised_baselines = raise_first_hazards(plan, baselines, items)
     solution = _solve_round(plan, list(items.values()))
     pooled, starts = solution.pooled, np.array(rounds[-1].coefficients)
     # Noise in a starting point costs as much as a missed step, and steep coefficients raise the next noise.
     is_main = np.arange(plan.family.size) <= plan.main_term_count
-    main_deviation = _FIRST_MAIN_STEP if len(rounds) == 1 else _LATER_MAIN_STEP
+    main_deviation = _FIRST_MAIN_STEP if is_first_step else _LATER_MAIN_STEP
     # Every further term that leaves 0 raises the noise on the next information, so it needs evidence.
     is_moved = starts.any(axis=0) | (pooled.means**2 >= _MIN_FURTHER_Z_SCORE**2 * pooled.variances)
     step = equations.shrink_step(solution, np.where(is_main, main_deviation, _FURTHER_TERM_STEP * is_moved))
@@ -169,13 +195,14 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
         is_converged = solution.measure_step(step) < _MAX_FINAL_LINEAR_STEP * deviation
     else:
         # From 0, curves and products would approximate the link instead of the data.
-        if is_partial := len(rounds) == 1 and plan.family.size > 1 + plan.main_term_count:
+        if is_partial := is_first_step and plan.family.size > 1 + plan.main_term_count:
             step[1 + plan.main_term_count :] = 0
         size = max(solution.measure_step(step), _measure_largest_change(plan, step) / 2)
         step /= max(1.0, size / _MAX_STEP, _measure_largest_change(plan, step) / (1.5 * _MAX_STEP))
         is_significant = np.mean(pooled.means[is_main] ** 2 / pooled.variances[is_main]) > _MAX_NOISE_RATIO
         limit = _MAX_SIGNIFICANT_STEP if is_significant else _MAX_FINAL_STEP
-        is_converged = size < limit and not is_partial and not raised_baselines
+        own_size = _add_own_steps(starts, items, solution)
+        is_converged = max(size, own_size) < limit and not is_partial and not raised_baselines
     starts += step
     is_last = bool(is_converged) or len(rounds) == MAX_CHEAP_ROUND_COUNT
     if is_last:
@@ -183,6 +210,7 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
         _, between_variances = equations.estimate_true_step(solution)
         shares = between_variances / np.maximum(between_variances + variances, 1e-300)
         offsets = shares * (solution.steps.steps - pooled.means) * solution.steps.is_free
+        offsets[[bool(item.cohort.exposure_factor) for item in items.values()], 1] = 0
         starts[list(items)] += offsets if is_linear else offsets.clip(-_MAX_LOCAL_OFFSET, _MAX_LOCAL_OFFSET)
     if time_indices := plan.family.time_term_indices:
         degree = choose_degree(
@@ -204,6 +232,24 @@ def _plan_next_round(plan: FitPlan, rounds: Sequence[FitRound], items: dict[int,
     )
 
 
+def _add_own_steps(starts: Array, items: dict[int, CohortSums], solution: Solution) -> float:
+    """Move the exposure's coefficient of each cohort with an `exposure_factor` by its own part of the step.
+
+    Such a cohort may have the common unit and another range, and then has another coefficient. Return the
+    largest change, in the predictor's units.
+    """
+    sizes, unit = [0.0], math.sqrt(solution.mean_products[1, 1])
+    for row, (index, item) in enumerate(items.items()):
+        if item.cohort.exposure_factor and solution.steps.is_free[row, 1]:
+            offset = unit * (solution.steps.steps[row, 1] - solution.pooled.means[1])
+            variance = unit**2 * solution.steps.covariances[row, 1, 1]
+            share = max(1 - _MIN_FURTHER_Z_SCORE**2 * variance / max(offset**2, 1e-300), 0.0)
+            offset = float(np.clip(share * offset, -_MAX_STEP, _MAX_STEP))
+            starts[index, 1] += offset / unit
+            sizes.append(abs(offset))
+    return max(sizes)
+
+
 def _measure_largest_change(plan: FitPlan, step: Array) -> float:
     """Return the largest step of an indicator. A rare one hardly counts in the predictor's mean square."""
     return float(np.abs(step[1:] * _find_indicators(plan)).max(initial=0.0))
@@ -221,7 +267,9 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
     solution = _solve_round(plan, items)
     step = equations.measure_remaining_step(solution)
     growth = bound_coefficient_growth(items, ~_find_indicators(plan)) if plan.family.link == "logit" else None
-    if is_ratio(plan.estimand.measure) and step > MAX_REMAINING_STEP and not growth:
+    pooled_step = solution.measure_step(equations.estimate_true_step(solution)[0])
+    is_converged = pooled_step <= MAX_REMAINING_STEP and step <= _MAX_COHORT_STEP
+    if is_ratio(plan.estimand.measure) and not is_converged and not growth:
         return FitResult(
             refusal=f"the fit did not converge: its last step changes the linear predictor by {step:.2g}"
         )

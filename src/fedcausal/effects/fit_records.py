@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from fedcausal.effects.baseline_hazard import Baseline, apply_baseline
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion, Measure
+from fedcausal.effects.time_spectrum import list_spectrum_families
 from fedcausal.protocol.answers import AnswerKey
 from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.epochs import MAX_FIT_QUERY_COUNT, Price
 from fedcausal.protocol.errors import InputError
-from fedcausal.protocol.family_queries import Family, Feature, Levels, Spline, build_family_query
+from fedcausal.protocol.family_queries import Family, FamilyQuery, Feature, Levels, Spline, build_family_query
 from fedcausal.protocol.roster import Roster
 
 # Increment when the same answers can give another round or result.
@@ -97,6 +98,9 @@ class ModelCohort(msgspec.Struct, frozen=True):
     first_time: float | msgspec.UnsetType = msgspec.UNSET
     # The arguments of `replace_lines`. Unset if the family's own limits suit the cohort.
     lines: tuple[Spline, ...] | msgspec.UnsetType = msgspec.UNSET
+    # For a ratio: the factor in the exposure's line and in `contrasts` that gives it the median cohort's
+    # deviation, so that the pooled step suits a cohort with another unit. Unset if it is 1.
+    exposure_factor: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class FitPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -179,31 +183,33 @@ class FitRound(msgspec.Struct, frozen=True, kw_only=True):
     is_last: bool = False
     # The cohorts whose answers count. None until the round has ended.
     answered_indices: tuple[int, ...] | None = None
+    # Set for the round of `time_spectrum.py`, which takes no Newton step: the period of the lowest frequency.
+    spectrum_period: float | msgspec.UnsetType = msgspec.UNSET
 
     def list_keys(self, plan: FitPlan) -> list[AnswerKey]:
         """Return the query of each cohort of the plan."""
+        return [
+            AnswerKey(cohort.site, cohort.cohort_id, replace(query, price=price.scale_by(self.share)))
+            for cohort, price, query in zip(plan.cohorts, plan.prices, self._list_queries(plan), strict=True)
+        ]
+
+    def _list_queries(self, plan: FitPlan) -> list[FamilyQuery]:
+        """They have no price yet."""
+        if self.spectrum_period:
+            assert plan.family.exposure
+            families = list_spectrum_families(plan.family.exposure.variable, self.spectrum_period)
+            return [build_family_query(families, "fit")] * len(plan.cohorts)
         family = replace(plan.family, residual_deviation=self.residual_deviation)
         families = [apply_baseline(family, item) for item in self.baselines] or [family] * len(plan.cohorts)
-        return [
-            AnswerKey(
-                cohort.site,
-                cohort.cohort_id,
-                build_family_query(
-                    [
-                        replace(
-                            replace_lines(own, cohort.lines or ()),
-                            coefficients=start,
-                            filters=cohort.filters or own.filters,
-                        )
-                    ],
-                    "fit",
-                    price.scale_by(self.share),
-                ),
+        families = [
+            replace(
+                replace_lines(own, cohort.lines or ()),
+                coefficients=start,
+                filters=cohort.filters or own.filters,
             )
-            for cohort, price, own, start in zip(
-                plan.cohorts, plan.prices, families, self.coefficients, strict=True
-            )
+            for cohort, own, start in zip(plan.cohorts, families, self.coefficients, strict=True)
         ]
+        return [build_family_query([item], "fit") for item in families]
 
     def list_answered_keys(self, plan: FitPlan) -> list[AnswerKey]:
         keys = self.list_keys(plan)

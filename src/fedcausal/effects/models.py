@@ -13,7 +13,7 @@ from fedcausal.effects import terms, wording
 from fedcausal.effects.baseline_hazard import build_constant_baseline, list_time_terms
 from fedcausal.effects.cohorts import Consortium, ReleasedCohort, collect_permitted_levels, pool_level_counts
 from fedcausal.effects.fit_records import Contrast, Estimand
-from fedcausal.effects.results import EffectQuestion, EffectRefusedError, Measure, is_numeric
+from fedcausal.effects.results import EffectQuestion, EffectRefusedError, Measure, is_numeric, is_ratio
 from fedcausal.graph.pairs import isolate_name
 from fedcausal.graph.phrases import join_names
 from fedcausal.protocol.dictionary import Subgroup, Variable
@@ -239,12 +239,23 @@ def list_level_filters(scope: Scope, response: Response, cohort: ReleasedCohort)
     ]
 
 
+def find_exposure_factor(cohort: ReleasedCohort, measure: Measure, exposure: Exposure) -> float:
+    """Return `ModelCohort.exposure_factor`, or 1. A linear model's step is exact from any start."""
+    line = exposure.features[0]
+    if not (is_ratio(measure) and isinstance(line, Spline)):
+        return 1.0
+    deviation = exposure.step * terms.get_line_unit(line) / exposure.size
+    factor = terms.find_line_factor(cohort, line.variable, deviation)
+    return factor if factor == 1 or terms.build_own_line(cohort, line, factor) else 1.0
+
+
 def list_own_lines(
     cohort: ReleasedCohort, measure: Measure, family: Family, exposure: Exposure
 ) -> tuple[Spline, ...]:
     """Return the cohort's own lines of a continuous exposure, and of the outcome of a difference."""
     features = (*exposure.features, *[family.response] * (measure == "slope"))
-    lines = (terms.build_own_line(cohort, item) for item in features if isinstance(item, Spline))
+    factor = find_exposure_factor(cohort, measure, exposure)
+    lines = (terms.build_own_line(cohort, item, factor) for item in features if isinstance(item, Spline))
     return tuple(filter(None, lines))
 
 

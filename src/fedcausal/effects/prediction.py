@@ -20,6 +20,7 @@ from fedcausal.effects.models import (
     Model,
     Scope,
     build_model,
+    find_exposure_factor,
     list_level_filters,
     list_own_lines,
     list_responses,
@@ -207,8 +208,11 @@ def _predict_cohort(
     [site_model] = design.models
     modifiers = list(map(design.tables.get_table, model.modifiers))
     scales = predict_scales(cohort, site_model)
+    factor = find_exposure_factor(cohort, model.estimand.measure, model.exposure)
     contrasts = tuple(
-        entries if all(scales[index] for index, _ in entries) else ()
+        tuple((index, factor * weight) for index, weight in entries)
+        if all(scales[index] for index, _ in entries)
+        else ()
         for entries in model.list_contrast_weights([table.center if table else 0.0 for table in modifiers])
     )
     if not any(contrasts):
@@ -241,6 +245,8 @@ def _predict_cohort(
             )
     model_cohort = describe_cohort(cohort, design.tables, site_model, scales, contrasts)
     model_cohort = replace(model_cohort, filters=family.filters, lines=lines or UNSET)
+    if factor != 1:
+        model_cohort = replace(model_cohort, exposure_factor=factor)
     magnitudes = {term.index: math.prod(item.magnitude for item in term.factors) for term in site_model.terms}
     leverages = [
         float(sum(abs(weight) * magnitudes[index] / scales[index] ** 2 for index, weight in entries))

@@ -1,5 +1,6 @@
 """The terms of a fit: indicators, curves and products, in the order of their importance."""
 
+import math
 from collections.abc import Mapping, Sequence
 from itertools import combinations, product
 
@@ -25,6 +26,8 @@ _RANGE_RATIO = 1.5
 # its 16% or 84% quantile, or if their range is this many times that of its own.
 _CENTRAL_RANGE_RATIO, _MAX_EXCESS_RANGE = 3.0, 3.0
 _CENTRAL_PROBABILITIES = np.array([0.16, 0.84])
+# A cohort whose exposure's deviation differs from the median cohort's by this factor may have another unit.
+_MAX_DEVIATION_RATIO = 1.8
 # Where the outer quantiles may omit a tail, they are at least this many times as far as the 1% or 99% one.
 _UNRESOLVED_TAIL_RATIO = 6.0
 # Polynomials up to this degree precede the products of two covariates.
@@ -61,8 +64,8 @@ def build_line(cohorts: Sequence[ReleasedCohort], variable: Variable) -> Feature
     )
 
 
-def build_own_line(cohort: ReleasedCohort, line: Spline) -> Spline | None:
-    """Return `line` with the cohort's own limits, or None if the common ones suit it.
+def build_own_line(cohort: ReleasedCohort, line: Spline, factor: float = 1.0) -> Spline | None:
+    """Return `line` times `factor` with the cohort's own limits, or None if `line` itself suits it.
 
     If the cohort has another unit, they clip most of its values, or their noise hides all of them.
     """
@@ -75,10 +78,16 @@ def build_own_line(cohort: ReleasedCohort, line: Spline) -> Spline | None:
     is_narrower = _MAX_EXCESS_RANGE * (knots[1] - knots[0]) < upper - lower and not has_tied_median(
         marginal.quantiles
     )
-    values = tuple((knot - lower) / (upper - lower) for knot in knots)
-    if not (is_wider or is_narrower) or max(map(abs, values)) > MAX_MAGNITUDE:
+    values = tuple(factor * (knot - lower) / (upper - lower) for knot in knots)
+    if not (is_wider or is_narrower or factor != 1) or max(map(abs, values)) > MAX_MAGNITUDE:
         return None
     return Spline(line.variable, knots, values)
+
+
+def find_line_factor(cohort: ReleasedCohort, name: str, deviation: float) -> float:
+    """Return the factor that gives the cohort's values the common `deviation`, or 1 if they are near it."""
+    factor = deviation / max(math.sqrt(cohort.get_variance(name)), deviation / MAX_MAGNITUDE)
+    return 1.0 if 1 / _MAX_DEVIATION_RATIO < factor < _MAX_DEVIATION_RATIO else float(f"{factor:.3g}")
 
 
 def _get_outer_range(cohort: ReleasedCohort, name: str) -> tuple[float, float, float]:

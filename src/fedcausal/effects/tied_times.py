@@ -1,22 +1,20 @@
-"""Finds tied follow-up times, from the probes in a fit's first round. No marginal resolves them.
+"""Decides which follow-up times are tied, from the probes in a fit's first Newton round.
 
 See journal/baseline-hazard.md.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from fedcausal.effects.baseline_hazard import Baseline, list_time_units, raise_first_hazard
+from fedcausal.effects.baseline_hazard import Baseline, build_wave, raise_first_hazard, tie_times
 from fedcausal.effects.equations import CohortSums
 from fedcausal.effects.fit_records import FitPlan
-from fedcausal.effects.meta_analysis import Array
 
 _MIN_Z_SCORE = 4.0
-# Of the wave over the events after the first tied time. It is near 1 for rounded times, and near 0 otherwise.
-_MIN_WAVE_MEAN = 0.5
+# Of the events after the first tied time: the share on the shared times, above which those are tied.
+_MIN_TIED_SHARE = 0.5
 _MIN_PRIOR_SHARE = 0.001
 # Of the events. The polynomials follow a smaller excess at the first tied time.
 _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
@@ -24,32 +22,36 @@ _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 _MAX_POOLED_Z_SCORE = 2.0
 
 
-def find_time_units(plan: FitPlan, items: Mapping[int, CohortSums]) -> list[float]:
-    """Return for each cohort the largest unit to which its events' times are rounded, or 0 if there is none.
+def tie_shared_times(
+    plan: FitPlan, baselines: Sequence[Baseline], items: Mapping[int, CohortSums]
+) -> tuple[Baseline, ...]:
+    """Tie the shared times of each cohort whose events have them too. Censoring alone can be tied by design.
 
-    `items` are the answers to a round with probes, by the cohort's index. Only events count, since censoring
-    can be tied by design.
+    `items` are the answers to a round with probes, by the cohort's index.
     """
-    *indices, indicator = plan.family.time_term_indices
-    # By unit, and for each cohort: the wave's sum over the events, the variance of its noise, and the events
+    *_, wave, indicator = plan.family.time_term_indices
+    # For each cohort: the excess of events on the shared times, the variance of its noise, and the events
     # after the first time.
-    probes = defaultdict[float, Array](lambda: np.zeros((3, len(plan.cohorts))))
-    for row, (cohort, sums, *_) in items.items():
-        event_sums, own_units = sums.scores + sums.information[0], list_time_units(cohort.time_quantiles[-1])
-        variances = sums.score_deviations**2 + sums.information_deviations[0] ** 2
-        for unit, index in zip(reversed(own_units), reversed(indices), strict=False):
-            if sums.is_pair_released[0, index]:
-                count = max(event_sums[0] - event_sums[indicator], 0.0)
-                probes[unit][:, row] = event_sums[index], variances[index], count
-    units = np.zeros(len(plan.cohorts))
-    for unit, (wave_sums, variances, counts) in sorted(probes.items()):
-        if wave_sums.sum() <= _MIN_Z_SCORE * math.sqrt(variances.sum()):
-            continue
-        # The share of all events with rounded times is the prior, which decides for a noisy or absent cohort.
-        share = np.clip(wave_sums.sum() / max(counts.sum(), 1.0), _MIN_PRIOR_SHARE, 1 - _MIN_PRIOR_SHARE)
-        log_ratios = counts * (wave_sums - _MIN_WAVE_MEAN * counts) / variances.clip(1e-9)
-        units[log_ratios + math.log(share / (1 - share)) > 0] = unit
-    return list(map(float, units))
+    tied_counts, variances, counts = np.zeros((3, len(baselines)))
+    for index, (_, sums, *_) in items.items():
+        if baselines[index].shared_times and sums.is_pair_released[0, wave]:
+            knots, values = build_wave(baselines[index])
+            continuous_mean = np.trapezoid(values, knots) / (knots[-1] - knots[0])
+            event_sums = sums.scores + sums.information[0]
+            counts[index] = max(event_sums[0] - event_sums[indicator], 0.0)
+            tied_counts[index] = (event_sums[wave] - continuous_mean * counts[index]) / (1 - continuous_mean)
+            variance = sums.score_deviations[wave] ** 2 + sums.information_deviations[0, wave] ** 2
+            variances[index] = variance / (1 - continuous_mean) ** 2
+    share = tied_counts.sum() / max(counts.sum(), 1.0)
+    if share < _MIN_TIED_SHARE and tied_counts.sum() <= _MIN_Z_SCORE * math.sqrt(variances.sum()):
+        return tuple(baselines)
+    # The share of all events is the prior, which decides for a noisy or absent cohort.
+    share = np.clip(share, _MIN_PRIOR_SHARE, 1 - _MIN_PRIOR_SHARE)
+    log_ratios = counts * (tied_counts - _MIN_TIED_SHARE * counts) / variances.clip(1e-9)
+    return tuple(
+        tie_times(baseline) if baseline.shared_times and log_odds > 0 else baseline
+        for baseline, log_odds in zip(baselines, log_ratios + math.log(share / (1 - share)), strict=True)
+    )
 
 
 def raise_first_hazards(
@@ -73,15 +75,37 @@ def raise_first_hazards(
         return None
     shares, deviations = excesses / totals, np.sqrt(variances) / totals
     weights = deviations**-2.0
-    pooled_share = weights @ shares / weights.sum()
-    pooled_share *= pooled_share * math.sqrt(weights.sum()) > _MIN_Z_SCORE
+    pooled_share, pooled_deviation = weights @ shares / weights.sum(), 1 / math.sqrt(weights.sum())
+    # All records are at risk at the first time, and the other events come from this share of the follow-up.
+    followed_shares = [
+        max(np.mean(item.time_quantiles) / item.time_quantiles[-1], 0.01) for item in plan.cohorts
+    ]
+    event_share = plan.estimand.outcome_share
+    priors = [
+        _predict_first_share(item, event_share, share)
+        for item, share in zip(baselines, followed_shares, strict=True)
+    ]
+    if pooled_share <= _MIN_Z_SCORE * pooled_deviation:
+        prior = weights @ priors / weights.sum()
+        pooled_share = prior * (prior - pooled_share < _MAX_POOLED_Z_SCORE * pooled_deviation)
     is_own = (
         np.abs(shares - pooled_share) > (_MAX_POOLED_Z_SCORE if pooled_share else _MIN_Z_SCORE) * deviations
     )
     shares = np.where(is_own, shares, pooled_share).clip(0, _MAX_FIRST_SHARE)
     if shares.max() < _MIN_FIRST_SHARE:
         return None
-    # All records are at risk at the first time, and the other events come from this share of the follow-up.
-    followed_shares = [np.mean(item.time_quantiles) / item.time_quantiles[-1] for item in plan.cohorts]
-    first_values = shares / (shares + (1 - shares) / np.maximum(followed_shares, 0.01))
+    first_values = shares / (shares + (1 - shares) / followed_shares)
     return tuple(map(raise_first_hazard, baselines, first_values.tolist()))
+
+
+def _predict_first_share(baseline: Baseline, event_share: float, followed_share: float) -> float:
+    """Return the share of the events at the first time, if its records all have one or its hazard is typical.
+
+    A time among other tied times has the hazard of the next one.
+    """
+    assert baseline.tied_times
+    share = (baseline.first_share or 0.0) / max(event_share, 1e-9)
+    if len(baseline.tied_times) == 1:
+        return min(share, _MAX_FIRST_SHARE)
+    interval = baseline.tied_times[1] / baseline.tied_times[-1]
+    return min(share, interval / (interval + followed_share))

@@ -6,13 +6,14 @@ queries that the sites have been paid for.
 
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from itertools import chain, combinations, islice
 
 from fedcausal.coordinator.sites.ledgers import RequestedCharge
 from fedcausal.effects.fit_records import Fit, FitRound
 from fedcausal.protocol.queries import compute_query_id
 
-# Each candidate costs one computation of the round.
-_MAX_CANDIDATE_COUNT = 20
+# Each candidate costs one computation of the round. This has all pairs of 21 sites.
+_MAX_CANDIDATE_COUNT = 232
 
 
 class PaidQueries:
@@ -38,8 +39,8 @@ class PaidQueries:
             return []
         unpaid_sites = self._keys.keys() - self._list_paid_sites(rounds[-1])
         sites = sorted(self._keys.keys() - unpaid_sites, key=lambda site: (len(self._keys[site]), site))
-        candidates = [unpaid_sites, *(unpaid_sites | {site} for site in sites[:_MAX_CANDIDATE_COUNT])]
-        return [item for item in candidates if len(item) <= max_count]
+        late_sets = (combinations(sites, count) for count in range(max_count - len(unpaid_sites) + 1))
+        return [unpaid_sites.union(item) for item in islice(chain(*late_sets), _MAX_CANDIDATE_COUNT)]
 
     def has_round(self, fit_round: FitRound) -> bool:
         """Return whether any site has paid for its queries of `fit_round`."""
