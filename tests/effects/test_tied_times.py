@@ -54,7 +54,8 @@ def test_events_at_irregular_visits_give_no_effect(is_censoring_tied):
     fit = run_fit(study.plan_fits("drug", "death")[0], study.sites)
     check_estimate(fit.result.effects[0], 0.0, max_error=0.04, max_margin=0.08)
     for baseline in fit.rounds[-1].baselines:
-        assert baseline.tied_times[1:] == pytest.approx(visits[:-1], abs=1)
+        assert np.abs(np.subtract.outer(visits[:-1], baseline.tied_times)).min(axis=1).max() < 1
+        assert len(baseline.tied_times) == len(visits) or not is_censoring_tied
 
 
 def test_small_sites_with_whole_years_have_an_interval_that_covers():

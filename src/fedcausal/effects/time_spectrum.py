@@ -18,7 +18,8 @@ from fedcausal.protocol.family_queries import Family, Spline
 from fedcausal.queries.family.answer import FamilySums
 
 _FREQUENCIES = np.arange(1, 129)
-_PHASES = np.linspace(0, 1, 13)
+# Linear interpolation adds harmonics, which give each time two false peaks of under 0.2% of its count.
+_PHASES = np.linspace(0, 1, 25)
 # The amplitude of a sinusoid's linear interpolation at `_PHASES`.
 _AMPLITUDE = float(np.sinc(_PHASES[1]) ** 2)
 # A position is a time divided by the period of the lowest frequency.
@@ -31,7 +32,7 @@ _WINDOW = np.blackman(2 * len(_FREQUENCIES) + 3)[len(_FREQUENCIES) + 2 : -1]
 _MIN_PEAK_Z_SCORE, _MIN_LATTICE_Z_SCORE, _MIN_EMPTY_Z_SCORE = 5.0, 4.5, 3.0
 # Shares of the records: of one time, of one that would dominate a lattice's sum, and of a whole lattice.
 _MIN_PEAK_SHARE, _LARGE_PEAK_SHARE, _MIN_LATTICE_SHARE = 0.005, 0.1, 0.01
-_MAX_EMPTY_SHARE = 0.001
+_MAX_EMPTY_SHARE = 0.002
 # Of the period to the longest follow-up. It gives the horizon another phase than time 0.
 PERIOD_RATIO = 1.03
 # The tested numbers of equal intervals in the period.
@@ -53,7 +54,7 @@ def list_spectrum_families(time_name: str, period: float) -> list[Family]:
         Family(
             Spline(
                 time_name,
-                tuple((_PHASES * (period / frequency)).tolist()),
+                tuple(float(f"{phase * period / frequency:.5g}") for phase in _PHASES.tolist()),
                 tuple((function(2 * np.pi * _PHASES).round(4) + 0.0).tolist()),
                 period / frequency,
             ),
