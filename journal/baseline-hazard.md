@@ -104,6 +104,35 @@ Other units now take the spare probes. Each cohort's own wave decides, with the 
 The further probes share the first round's noise. At 6 sites of 15,000 records, the median margins of 40 fits went from 0.148, 0.161 and 0.164 to 0.175, 0.151 and 0.161, at horizons of 30, 180 and 1,000 days.
 At that size the noise often hides the probes, in both versions. With whole years, 14 of 40 fits had no result, and 6 of the other 26 missed Cox's estimate.
 
+## Times at any spacing
+
+A wave finds only the period that it has, so the probes missed visits every 50 days, and at small sites their noise hid whole years. More waves do not help: the floor divides one limit among all terms of the time.
+
+| Option | Result |
+|---|---|
+| Put the bias of unknown ties in the interval | Rejected on paper. The bias is about half a step of u, times the difference of 1 / mean(u) between the groups. Without any knowledge of the step, that is 0.3 for the studies above |
+| A histogram of the events, with one indicator for each bin | Rejected on paper. With 64 bins, a bin's noise is 8 times that of one count: about 2,800 at 6 sites, whose 5 times have 1,800 events each |
+| **A round of 128 cosines and 128 sines of the time, over all records** | Chosen. The noise of each sum grows with the root of their number, and the inverse transform averages that out. All records are ten times as many as the events |
+| The same with 12 segments in each period | The interpolation's 11th harmonic gave the horizon's records a false peak of 0.8%, at 4.6 deviations. It now has 24 |
+
+`effects/time_spectrum.py` takes the peaks by matching pursuit, adds the best equal spacing from a matched filter, and drops the times at which a cohort clearly has no records.
+Censoring alone can be tied, so the first Newton round still has one wave over the events, which peaks at those times. Its period is 1.03 horizons, since the horizon would otherwise share the phase of time 0.
+The records at time 0 give the prior of the first hazard where its indicator is too noisy. Without that prior, 7 of 8 fits of whole years from 0 failed at small sites, and with it 1 of 8.
+
+The exposure is now a step function of tied times. With events at visits and continuous censoring, the interpolated one gave an error of -0.137, and the steps give -0.009.
+
+The true log hazard ratio below is 0, at 6 sites of 15,000 records, on 24 seeds from 101. Each cell has the results, those that cover, the mean error and the median margin.
+
+| Times | Waves of fixed units | Spectrum |
+|---|---|---|
+| Exact | 24, 24, 0.00, 0.20 | 24, 24, 0.01, 0.21 |
+| 3% have the event on day 0 | 24, 23, 0.03, 0.19 | 24, 24, 0.01, 0.19 |
+| 5% are censored on day 0 | 24, 23, 0.02, 0.21 | 24, 24, 0.02, 0.24 |
+| Whole years from 0 | 14, 13, 0.08, 0.28 | 23, 23, -0.02, 0.21 |
+| Visits every 50 days | 24, 9, 0.16, 0.17 | 23, 21, -0.02, 0.15 |
+
+**Cost.** One more round of 6%, a query of 118 kB, and about 3 s of one core for a million records at each site.
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.

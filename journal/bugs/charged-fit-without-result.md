@@ -10,6 +10,6 @@
 
 **Still open.** If each pair has records but all variables together have none, the first round is charged, which is 6% of the price. No stored answer counts three variables.
 A refresh of over a fifth of the sites during a fit deletes the records that it needs, and noise can still keep a fit from converging: 3 of the 420 small cases from seed 8001, against 1 with the noise of 0.11.0.
-In all three the pooled step was small, and the variance between cohorts of a few very noisy terms made up the rest. Leaving that out needs a new check of the coverage, which was not tried.
+In all three the pooled step was small, and the variance between cohorts of a few very noisy terms made up the rest. That total now has twice the limit of the pooled step, and the interval's allowance grows with its square.
 
 **Test.** `test_fit_of_a_nearly_separated_outcome_has_an_interval_that_covers`, and `test_fit_without_complete_cases_is_refused_before_its_charge`, whose case of three variables is an expected failure.

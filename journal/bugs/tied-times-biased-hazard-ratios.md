@@ -1,4 +1,4 @@
-# Tied follow-up times biased a hazard ratio, or wasted its fit: partly open
+# Tied follow-up times biased a hazard ratio, or wasted its fit
 
 **Found by** a model, while it measured the coverage with events on day 0. An independent test, by a model, had listed the failed fits as a lead.
 
@@ -6,12 +6,9 @@
 
 **Cause.** The baseline assumed continuous times.
 
-**Fix.** The first round [probes for ties](../baseline-hazard.md#tied-times), and the baseline's equations then follow Breslow's rule.
-A second independent test, by a model, found that the first fix missed weeks that do not divide the horizon, and gave a site with exact times a ratio of 0.81 for 1 if the others had whole years. Each cohort now has its own ties.
+**Fix.** The baseline's equations follow Breslow's rule at [tied times](../baseline-hazard.md#tied-times), and each cohort has its own.
+Two earlier fixes probed for a few fixed units. They missed visits every 50 days, weeks at a horizon of 60 days, and most ties at small sites. A first round now [finds the times at any spacing](../baseline-hazard.md#times-at-any-spacing).
 
-**Cost.** The first round has up to four more terms. An excess of events at the start takes one more round.
+**Cost.** One more round, of 6% of the price.
 
-**Still open.** A few distinct times at a spacing that no probe has, such as visits every 50 days. Five such times gave an error of 0.14, and 7 of 12 fits failed.
-Whole weeks have no probe at a horizon of 60 days, where they gave an error of 0.08. At 6 sites of 15,000 records, the noise often hides the probes.
-
-**Test.** `test_hazard_ratio_with_tied_times_is_that_of_the_cox_model`, whose last case is an expected failure, `tests/effects/test_tied_times.py`, `tied_follow_up_times.py` and `tied_times_differ_by_site.py`.
+**Test.** `test_hazard_ratio_with_tied_times_is_that_of_the_cox_model`, `tests/effects/test_tied_times.py`, `tied_follow_up_times.py` and `tied_times_differ_by_site.py`.

@@ -1,6 +1,9 @@
 """The coordinator's account of a site's allowance, and what the planning of fits takes from it."""
 
+import asyncio
 from functools import cache
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -8,15 +11,17 @@ from msgspec.structs import replace
 from benchmarks.fitted_effects.studies import ALLOWANCE, QUESTION, Case, generate_study
 from fedcausal.coordinator.fits.budgets import compute_fit_budget
 from fedcausal.coordinator.fits.replay import PaidQueries
+from fedcausal.coordinator.fits.run import FitSupervisor, _AbsentSitesError
 from fedcausal.coordinator.sites.ledgers import RequestedCharge
 from fedcausal.coordinator.state.records import FitRecord
-from fedcausal.effects.fit import advance_fit, run_fit, start_fit
+from fedcausal.effects.fit import advance_fit, read_answers, run_fit, start_fit
 from fedcausal.effects.fit_messages import describe_fit
-from fedcausal.effects.fit_records import FitBudget, FitResult
+from fedcausal.effects.fit_records import FitBudget, FitResult, encode_fit
 from fedcausal.effects.planning import plan_fits, prepare_fits
 from fedcausal.effects.results import EffectRefusedError
 from fedcausal.privacy.reservations import Charge
 from fedcausal.protocol.queries import compute_query_id
+from fedcausal.protocol.roster import ExcludedSite
 from fedcausal.site.publication.authorization import Request
 from tests.support.simulated_sites import get_refusal_reason, release_offer, start_site
 
@@ -166,3 +171,31 @@ def test_ledgers_offer_every_pair_of_sites_whose_paid_answers_came_too_late():
         return paid.has_round(advanced.rounds[1])
 
     assert list(filter(is_recovered, paid.list_absent_sets())) == [{"site_08", "site_09"}]
+
+
+@pytest.mark.parametrize(("reason", "should_wait"), [("timeout", True), ("withdrawn", False)])
+def test_round_of_a_lost_fit_waits_for_a_silent_site_that_paid_for_it(reason, should_wait, monkeypatch):
+    source, plan = get_consortium().source, plan_fit(0.6, build_budgets())
+    first, lost = start_fit(plan), run_fit(plan, source)
+
+    async def list_charges(site):
+        return list_round_charges(lost, 0, site) + list_round_charges(lost, 1, site)
+
+    async def run_fit_task(task):
+        return encode_fit(
+            advance_fit(first, read_answers(plan, first.rounds[0], task.answered_indices, source))
+        )
+
+    services = SimpleNamespace(
+        store=None, ledgers=SimpleNamespace(list_charges=list_charges), run_fit_task=run_fit_task
+    )
+    supervisor = FitSupervisor(services, None, None)
+    monkeypatch.setattr(
+        supervisor, "_collect_answers", AsyncMock(return_value=[ExcludedSite("site_00", reason)])
+    )
+    record = SimpleNamespace(status=describe_fit(first), site_timeout=1.0, roster_digest="", digest="")
+    if should_wait:
+        with pytest.raises(_AbsentSitesError, match="waiting for site_00"):
+            asyncio.run(supervisor._advance_fit(record, first))
+    else:
+        assert asyncio.run(supervisor._advance_fit(record, first)).rounds[0].answered_indices == (1, 2, 3, 4)

@@ -1,5 +1,6 @@
 """A restore loses a fit in which one of five sites missed the first round, and repeating it is charged again.
 
+Another site is paused during the repetition, for longer than the site timeout.
 --control keeps every site running.
 """
 
@@ -49,6 +50,18 @@ def check_repetition(cluster):
     require_condition(len(first["sites"]) == 5, "the paused site takes part in the last round")
 
     restore_backup(cluster)
+    if not IS_CONTROL:
+        cluster.processes["site_0"].send_signal(signal.SIGSTOP)
+        cluster.start_command("repetition", *ARGUMENTS)
+        has_timed_out = wait_until(
+            lambda: any(
+                fit["state"] != "running" or fit["round_count"] > 1 for fit in cluster.read_json("fits")
+            ),
+            200,
+        )
+        require_condition(has_timed_out, "the paused site times out")
+        log_event(cluster.read_json("fits"))
+        cluster.processes["site_0"].send_signal(signal.SIGCONT)
     result = cluster.run_command(*ARGUMENTS, check=False)
     log_event(later_charges := {site: list_fit_charges(cluster, site) for site in cluster.sites})
     if result.returncode:

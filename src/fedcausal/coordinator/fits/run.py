@@ -69,6 +69,13 @@ def _check_quorum(failures: Sequence[ExcludedSite], max_count: int) -> None:
         )
 
 
+def _check_paid_sites(failures: Sequence[ExcludedSite]) -> None:
+    """A round of a lost fit waits for each site that paid for it. Without one, all later queries are new."""
+    reasons = {*_FINAL_REASONS, "site_error"}
+    if names := sorted({item.name for item in failures if item.reason not in reasons}):
+        raise _AbsentSitesError(f"waiting for {join_some_names(names)}, to repeat paid answers")
+
+
 class FitSupervisor:
     def __init__(self, services: Services, writer: Writer, site_service: SiteService) -> None:
         self._services, self._store, self._writer = services, services.store, writer
@@ -134,6 +141,8 @@ class FitSupervisor:
         skipped_sites = absent_sets[0] if absent_sets else set()
         asked_keys = [key for key in keys if key.site not in skipped_sites]
         failures = await self._collect_answers(fit, asked_keys, site_timeout, requester)
+        if absent_sets:
+            _check_paid_sites(failures)
         if failures and skipped_sites:
             skipped_keys, skipped_sites = [key for key in keys if key.site in skipped_sites], set()
             failures += await self._collect_answers(fit, skipped_keys, site_timeout, requester)
