@@ -120,13 +120,13 @@ def _list_misplanned_pairs(evidence: Evidence, outdated: Set[int]) -> set[Pair]:
             test.key.regression is None
             or (
                 test.key.regression in outdated
-                and not _has_main_products(evidence, test.key.regression, _list_common_causes(evidence, test))
+                and not _has_main_products(evidence, test.key.regression, list_common_causes(evidence, test))
             )
         )
     }
 
 
-def _list_common_causes(evidence: Evidence, test: Test) -> list[int]:
+def list_common_causes(evidence: Evidence, test: Test) -> list[int]:
     """Return the conditioners that may cause the earlier end too, from the strongest path."""
     x, y, given, _ = test.key
 
@@ -150,7 +150,7 @@ def _has_main_products(evidence: Evidence, index: int, causes: Sequence[int]) ->
 def _may_share_product(evidence: Evidence, test: Test, outdated: Set[int]) -> bool:
     """Return whether both ends have two common causes, whose product no family of an end has excluded."""
     (x, y, given, _), tester = test.key, evidence.tester
-    causes = _list_common_causes(evidence, test)
+    causes = list_common_causes(evidence, test)
 
     def has_products(index: int) -> bool:
         return any(

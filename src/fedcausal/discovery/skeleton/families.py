@@ -29,6 +29,8 @@ from fedcausal.queries.family.person_time import build_rate_family
 _ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)
 # The features of one variable that enter products.
 _MAX_FACTOR_COUNT = 3
+# Of the further products of the members whose effects differ grossly between the sites.
+_MAX_DISCORDANT_TERM_COUNT = 15
 
 
 def list_responses(summary: Summary, child: int) -> list[FeatureId]:
@@ -84,6 +86,7 @@ def build_family(
     known_pairs = dict.fromkeys(find_strong_pairs(earlier_fits, 0.0), 1) | dict.fromkeys(strong_pairs, 2)
     weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
     weights |= _choose_products(summary, child, strengths, known_pairs, is_detailed)
+    weights |= dict.fromkeys(_list_discordant_products(summary, child, strengths), _ADJUSTING_WEIGHTS[2])
     for a, b in sorted(regression.screened_products):
         if all((FeatureId(item, 0),) in weights for item in (a, b)):
             weights.setdefault((FeatureId(a, 0), FeatureId(b, 0)), _ADJUSTING_WEIGHTS[2])
@@ -184,11 +187,7 @@ def _choose_products(
     the members' own correlations, with the child and with all variables.
     """
     starts, matrix, _ = summary.correlations
-    pairs = [
-        (a, b)
-        for a, b in combinations(strengths, 2)
-        if summary.selectors.get(a) != b and summary.selectors.get(b) != a
-    ]
+    pairs = _list_factor_pairs(summary, strengths)
     pairs.sort(key=lambda pair: -strengths[pair[0]] * strengths[pair[1]])
     squares = {item: matrix[starts[item], starts[:-1]] ** 2 for item in strengths}
     selected = pairs[:1]
@@ -211,6 +210,45 @@ def _choose_products(
         for row, column in product(*map(range, counts)):
             weights[FeatureId(first, row), FeatureId(second, column)] = _ADJUSTING_WEIGHTS[2]
     return weights
+
+
+def _list_discordant_products(summary: Summary, child: int, strengths: Mapping[int, float]) -> list[Term]:
+    """Return the products of the members whose effects on `child` cancel between the sites.
+
+    `strengths` understates such a member, and no single contrast of it fits every site.
+    """
+    variances = {
+        item: (summary.get_site_deviation(item, child) / summary.deviations[child]) ** 2 for item in strengths
+    }
+    sizes = {item: value + variances[item] for item, value in strengths.items()}
+    pairs = [pair for pair in _list_factor_pairs(summary, strengths) if any(map(variances.get, pair))]
+    terms: list[Term] = []
+    for pair in sorted(pairs, key=lambda pair: -sizes[pair[0]] * sizes[pair[1]])[: parameters.PRODUCT_COUNT]:
+        own = list_discordant_terms(summary, child, *pair)
+        if len(terms) + len(own) <= _MAX_DISCORDANT_TERM_COUNT:
+            terms += own
+    return terms
+
+
+def list_discordant_terms(summary: Summary, child: int, first: int, second: int) -> list[Term]:
+    """Return the products of two members, with every contrast of one whose effects on `child` cancel."""
+    pair = sorted((first, second))
+    counts = (
+        summary.bases[item].main_count
+        if summary.get_site_deviation(item, child) and summary.is_categorical(item)
+        else 1
+        for item in pair
+    )
+    return [tuple(map(FeatureId, pair, positions)) for positions in product(*map(range, counts))]
+
+
+def _list_factor_pairs(summary: Summary, members: Iterable[int]) -> list[tuple[int, int]]:
+    """The product of a subgroup's variable and its selector is that variable."""
+    return [
+        (a, b)
+        for a, b in combinations(members, 2)
+        if summary.selectors.get(a) != b and summary.selectors.get(b) != a
+    ]
 
 
 def _choose_masks(summary: Summary, regression: Regression, optional: frozenset[int]) -> dict[int, int]:

@@ -194,7 +194,8 @@ def _is_needless(moment_test: Test, family_test: Test) -> bool:
 
 
 def _measure_pooled_effect(summary: Summary, x: int, y: int, parents: frozenset[int]) -> float:
-    return measure_correlation_norm(summary, x, y, parents - {x}, None)
+    """The pooled correlation omits the effects that cancel between the sites."""
+    return measure_correlation_norm(summary, x, y, parents - {x}, None) + summary.get_site_deviation(x, y)
 
 
 def _trim_parents(

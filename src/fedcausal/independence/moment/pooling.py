@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedcausal.independence.moment.covariances import Floats, Indices
+from fedcausal.independence.moment.discordance import measure_site_deviations
 from fedcausal.independence.moment.moments import ABSENT, Moments, SlotCounts
 from fedcausal.independence.parameters import (
     MIN_CURVED_CORRELATION,
@@ -39,8 +40,10 @@ class CorrelationPool:
         counts = np.maximum(slot_counts.primary, np.minimum(slot_counts.target, 2))
         is_curved = counts > slot_counts.primary
         selections = _select_slots(strata, counts, is_curved)
-        starts, matrix, errors = self.average_strata(selections)
+        starts, sums = self._sum_strata(selections, has_squares=True)
+        matrix, errors = _divide_sums(sums, starts)
         is_primary = ~np.isin(np.arange(starts[-1]), starts[1:][is_curved] - 1)
+        self.site_deviations = measure_site_deviations(sums, starts, is_primary)
         directions = []
         for variable in range(len(counts)):
             rows = slice(*starts[variable : variable + 2])
@@ -58,12 +61,17 @@ class CorrelationPool:
 
         Entries from different records and sites can contradict each other, so the matrix can be indefinite.
         """
+        starts, sums = self._sum_strata(directions, has_squares=False)
+        return Correlations(starts, *_divide_sums(sums, starts))
+
+    def _sum_strata(self, directions: Sequence[Floats], has_squares: bool) -> tuple[Indices, Floats]:
+        """Return the first pooled feature of each variable, and the sums of `_add_stratum`."""
         starts = np.append(0, np.cumsum([len(rows) for rows in directions]))
         loadings = np.zeros((starts[-1], max(rows.shape[1] for rows in directions)))
         for start, rows in zip(starts, directions, strict=False):
             loadings[start : start + len(rows), : rows.shape[1]] = rows
         owners = np.repeat(np.arange(len(directions)), np.diff(starts))
-        sums = np.zeros((2, starts[-1], starts[-1]))
+        sums = np.zeros((4 if has_squares else 2, starts[-1], starts[-1]))
 
         def add_rows(bounds: tuple[int, int]) -> None:
             for moments in self._strata:
@@ -73,7 +81,7 @@ class CorrelationPool:
         task_count = min(len(owners) ** 2 // (2 * _TASK_PAIR_COUNT) + 1, _MAX_TASK_COUNT)
         stops = (len(owners) * np.sqrt(np.arange(task_count + 1) / task_count)).astype(np.int64)
         map_with_caller(self._pool, add_rows, pairwise(stops.tolist()))
-        return Correlations(starts, *_divide_sums(sums, starts))
+        return starts, sums
 
 
 def _select_slots(strata: Sequence[Moments], counts: Indices, is_curved: NDArray[np.bool_]) -> list[Floats]:
@@ -121,6 +129,8 @@ def _add_stratum(
 ) -> None:
     """Add each correlation of the pooled features `start` to `stop` with an earlier one, times its precision,
     to `sums[0]`, and its precision to `sums[1]`. `owners` has the variable of each pooled feature.
+
+    If `sums` has 4 layers, `sums[2]` gets the squared z-score and `sums[3]` counts the stratum.
     """
     moments, sums = borrow_arrays((moments, sums))
     # The pooled features that the stratum has. Each is a weighted sum of the stratum's own features.
@@ -152,6 +162,9 @@ def _add_stratum(
                     correlation = np.float32(min(max(value, -1.0), 1.0))
                     sums[0, features[i], features[j]] += np.float64(precision) * correlation
                     sums[1, features[i], features[j]] += precision
+                    if len(sums) > 2:
+                        sums[2, features[i], features[j]] += np.float64(precision) * correlation * correlation
+                        sums[3, features[i], features[j]] += 1
 
 
 @compile_cached(error_model="numpy")
