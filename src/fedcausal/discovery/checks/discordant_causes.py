@@ -20,6 +20,8 @@ _MAX_PARTNER_COUNT = 2
 # The bias, as a multiple of the product of the measured effects. Other effects among a family's members
 # absorb part of those, and a test's scale is that of the residuals.
 _BIAS_RATIO = 4.0
+# Without any measured product, one is taken to have this multiple of the variable's main effect.
+_PRODUCT_RATIO = 1.5
 
 # By child and discordant variable, and then by the other factor: the effect of their product.
 _ProductEffects = defaultdict[tuple[int, int], dict[int, float]]
@@ -27,7 +29,7 @@ _ProductEffects = defaultdict[tuple[int, int], dict[int, float]]
 
 def check_discordant_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """Both ends depend on a discordant variable, whose products could give their dependence."""
-    summary, is_excluded = evidence.summary, evidence.neighbourhoods.is_excluded
+    summary, (is_linked, _, is_excluded) = evidence.summary, evidence.neighbourhoods
     if not summary.site_deviations:
         return
     effects = _measure_products(evidence)
@@ -35,9 +37,7 @@ def check_discordant_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         x, y = edge.key.pair
         for cause, deviations in summary.site_deviations.items():
             if (
-                deviations[x]
-                and deviations[y]
-                and not (is_excluded[cause, x] or is_excluded[cause, y])
+                all(deviations[end] and is_linked[cause, end] and not is_excluded[cause, end] for end in (x, y))
                 and not (cause in edge.key.given and evidence.tester.is_table_test(edge.key))
                 and abs(edge.effect) < _bound_bias(evidence, edge, cause, effects)
             ):
@@ -59,10 +59,17 @@ def _measure_products(evidence: Evidence) -> _ProductEffects:
 
 
 def _bound_bias(evidence: Evidence, edge: Test, cause: int, effects: _ProductEffects) -> float:
-    """An end whose families lack a product is taken to depend on it as much as the other end does."""
+    """An end whose families lack a product is taken to depend on it as much as the other end does.
+
+    If both lack one, it is taken to be as large as the largest measured product of `cause`.
+    """
     first, second = (effects[end, cause] for end in edge.key.pair)
     partners = (first.keys() | second.keys()) - set(edge.key.pair)
     causes = [item for item in list_common_causes(evidence, edge) if item != cause]
+    paths = [(second | first)[item] * (first | second)[item] for item in partners]
     if not partners.issuperset(causes[:_MAX_PARTNER_COUNT]):
-        return math.inf
-    return _BIAS_RATIO * math.fsum((second | first)[item] * (first | second)[item] for item in partners)
+        measured = [value for key, own in effects.items() if key[1] == cause for value in own.values()]
+        deviations = evidence.summary.site_deviations[cause][list(edge.key.pair)]
+        largest = max(measured, default=_PRODUCT_RATIO * float(deviations.max()))
+        paths.append(largest * largest)
+    return _BIAS_RATIO * math.fsum(paths)

@@ -28,6 +28,10 @@ from fedcausal.protocol.tester import Verdict
 
 # An edge needs this share of the sampled graphs, or this z-score beyond its lack of fit.
 _MIN_EDGE_SHARE, _OVERRULING_Z = 0.7, 8.0
+# A variable may be an effect of another if this share of the sampled orders puts it later.
+_MIN_ORDER_SHARE = 0.02
+# With more inputs, a derived variable and its main input do not come close to fixing the others.
+_MAX_INPUT_COUNT = 3
 
 
 def check_depth(evidence: Evidence) -> Iterator[Finding[TestKey]]:
@@ -237,6 +241,31 @@ def check_derived_variables(evidence: Evidence) -> Iterator[Finding[TestKey]]:
                     )
 
 
+def check_lesser_inputs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
+    """A neighbour of a main input may be an effect of both it and the derived variable. Those two then pass
+    on the effects of the lesser inputs, none of which keeps an effect given them.
+    """
+    summary, positions = evidence.summary, evidence.orders.all_positions
+    is_linked, _, is_excluded = evidence.neighbourhoods
+    for derived, main_input in summary.main_inputs.items():
+        inputs = summary.inputs[derived]
+        if summary.is_binary(derived) or len(inputs) > _MAX_INPUT_COUNT:
+            continue
+        is_effect = (positions > positions[:, [main_input]]).mean(axis=0) > _MIN_ORDER_SHARE
+        is_effect[[*inputs, *summary.inputs]] = False
+        for y in np.flatnonzero(is_effect & is_linked[main_input] & ~is_excluded[derived]).tolist():
+            given = summary.add_selectors(evidence.parents[y] - inputs | {derived, main_input}) - {y}
+            keys = [TestKey(*evidence.sort_pair(x, y), given - {x}) for x in sorted(inputs - {main_input})]
+            edges = [key for key in keys if evidence.tests[key.pair].verdict == Verdict.DEPENDENT]
+            if edges and all(
+                test.verdict == Verdict.INDEPENDENT and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
+                for test in evidence.tester.run_tests(keys)
+            ):
+                for key in edges:
+                    if not find_separating_challenge(evidence, key.pair):
+                        yield Finding(key.pair, UnresolvedReason.DERIVED_PATH, (key,), derived)
+
+
 def check_derived_effects(evidence: Evidence) -> Iterator[Finding[TestKey]]:
     """A later neighbour of a derived variable may instead be a cause of its main input."""
     summary, positions = evidence.summary, evidence.orders.positions
@@ -277,6 +306,7 @@ CHECKS: tuple[Callable[[Evidence], Iterator[Finding[TestKey]]], ...] = (
     check_derived_causes,
     check_late_derived_rivals,
     check_derived_variables,
+    check_lesser_inputs,
     check_derived_effects,
     check_selectors,
     check_product_factors,
