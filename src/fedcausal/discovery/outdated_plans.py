@@ -23,11 +23,15 @@ from fedcausal.independence.family.tester import Tester
 from fedcausal.independence.moment.bases import Basis
 from fedcausal.independence.moment.covariances import Floats
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.numerics.linear_algebra import multiply, solve
+from fedcausal.independence.parameters import MIN_PROPOSED_EFFECT
+from fedcausal.numerics.linear_algebra import compute_norm, multiply, solve
 from fedcausal.protocol.family_queries import Levels
 
 # Of the deviation of a family's change in prediction, relative to that of its response.
 _MIN_CHANGE = 0.02
+# A member's slope has changed if it differs by this share of the larger one, as with a reversed coding in a
+# fifth of the records. The plan chooses products by the slopes' ranks, which a smaller drift barely moves.
+_MIN_RELATIVE_CHANGE = 0.4
 # Of two contrasts whose products with another variable remove about the same confounding.
 _MIN_CONTRAST_CORRELATION = 0.95
 
@@ -80,16 +84,15 @@ def _list_changed_variables(
             earlier = parents[child].intersection(order[: order.index(child)])
             members |= earlier.difference(map(positions.get, regression.members))
         visible = {item: positions[item] for item in (regression.child, *regression.members)}
-        if any(_has_changed(tester.summary, item, visible, members) for item in families):
-            yield from (child, *members)
+        for item in families if members else ():
+            if changed := _list_changed_members(tester.summary, item, visible, members):
+                yield from (child, *changed)
 
 
-def _has_changed(
+def _list_changed_members(
     summary: Summary, family: IndexedFamily, positions: Mapping[int, int], members: frozenset[int]
-) -> bool:
+) -> list[int]:
     """`positions` has the summary's index of the family's child and of its members."""
-    if not members:
-        return False
     child = positions[family.response.variable]
     bases = {positions[item]: basis for item, basis in family.bases.items() if item in positions}
     slopes = {
@@ -112,7 +115,7 @@ def _has_changed(
         return math.fsum(loading * coefficients[feature,] for loading, coefficients in estimates)
 
     starts, matrix, errors = summary.correlations
-    rows, changes = list[int](), list[float]()
+    rows, changes, changed, deviation = list[int](), list[float](), list[int](), summary.deviations[child]
     for member in sorted(members):
         is_categorical = summary.is_categorical(member)
         own_rows = summary.list_rows([member])[: None if is_categorical else 1]
@@ -122,13 +125,19 @@ def _has_changed(
             correlations = _regress_contrasts(summary.bases[member], bases[member])
             features = (FeatureId(member, position) for position in range(correlations.shape[1]))
             old = multiply(correlations, np.array([slopes.get(feature, 0.0) for feature in features]))
-        changes += (new - old[: len(new)]).tolist()
+        difference = new - old[: len(new)]
+        # Whether a derivation proposes a weak parent is a matter of noise.
+        min_change = _MIN_CHANGE if FeatureId(member, 0) in slopes else MIN_PROPOSED_EFFECT
+        min_change = max(min_change / deviation, _MIN_RELATIVE_CHANGE * max(map(compute_norm, (new, old))))
+        if compute_norm(difference) > min_change:
+            changed.append(member)
+        changes += difference.tolist()
         rows += own_rows
-    deviation, vector = summary.deviations[child], np.array(changes)
+    vector = np.array(changes)
     variance = math.fsum(vector * multiply(matrix[np.ix_(rows, rows)], vector)) * deviation * deviation
     # The sources' estimates had about the same errors.
     noise_variance = 2 * math.fsum(errors[starts[child], rows] ** 2)
-    return bool(variance > _MIN_CHANGE**2 + parameters.INDEPENDENT_Z**2 * noise_variance)
+    return changed if variance > _MIN_CHANGE**2 + parameters.INDEPENDENT_Z**2 * noise_variance else []
 
 
 def _regress_contrasts(new: Basis, old: Basis) -> Floats:
