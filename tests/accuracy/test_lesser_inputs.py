@@ -6,7 +6,6 @@ import pytest
 from fedcausal.protocol.dictionary import Derivation
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
-from tests.support.open_bugs import check_promise, mark_open_bug
 
 
 def list_false_edges(egfr_slope, creatinine_slope, seed):
@@ -32,8 +31,6 @@ def test_moment_test_of_an_input_does_not_overrule_the_sampled_graphs(seed):
     assert list_false_edges(0.058, -0.39, seed) == []
 
 
-@mark_open_bug("given its main input, the derived variable and a lesser input replace each other")
-def test_effect_of_egfr_and_creatinine_is_not_adjacent_to_sex():
-    false_edges = list_false_edges(0.14, 0.25, 1)
-
-    check_promise(not false_edges, f"{false_edges} are adjacent")
+@pytest.mark.parametrize("slopes", [(0.14, 0.25), (0.295, 0.291), (0.073, 0.218)])
+def test_effect_of_egfr_and_creatinine_is_not_adjacent_to_sex(slopes):
+    assert list_false_edges(*slopes, 1) == []

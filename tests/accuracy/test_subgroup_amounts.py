@@ -42,7 +42,6 @@ def find_amount_errors(draw_amounts, compute_means, edges, level_counts):
     return find_errors(case, search_case(case, (50_000,) * 3).graph)
 
 
-@mark_open_bug("the selector's margin covers 0 only for a continuous amount within 8 deviations of it")
 @pytest.mark.parametrize(
     ("draw_amounts", "level_counts"),
     [
@@ -53,10 +52,18 @@ def find_amount_errors(draw_amounts, compute_means, edges, level_counts):
 def test_selector_gets_no_edge_from_an_ordinal_or_distant_amount(draw_amounts, level_counts):
     errors = find_amount_errors(draw_amounts, lambda doses: 0.07 * doses, "treated>dose dose>y", level_counts)
 
+    assert "false" not in errors
+
+
+@mark_open_bug("so large a step misleads the order, and hides the amount's own slope")
+def test_selector_gets_no_edge_from_a_distant_amount_that_moves_its_effect_by_9_deviations():
+    errors = find_amount_errors(
+        lambda rng, count: rng.normal(30, 1, count), lambda doses: 0.3 * doses, "treated>dose dose>y", {}
+    )
+
     check_promise("false" not in errors, str(errors))
 
 
-@mark_open_bug("the selector's margin covers 0 in both directions")
 def test_selector_keeps_an_edge_whose_sign_no_amount_of_zero_gives():
     errors = find_amount_errors(
         lambda rng, count: rng.normal(5, 1, count),
@@ -65,4 +72,4 @@ def test_selector_keeps_an_edge_whose_sign_no_amount_of_zero_gives():
         {},
     )
 
-    check_promise(not errors, str(errors))
+    assert errors == {}

@@ -8,7 +8,6 @@ import pytest
 
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
-from tests.support.open_bugs import check_promise, mark_open_bug
 
 NAMES = [f"v{index}" for index in range(6)]
 EDGES = " ".join([*map(">".join, combinations(NAMES, 2)), *(f"{name}_cause>{name}" for name in NAMES[2:])])
@@ -26,15 +25,11 @@ def generate_columns(slope_change, rng, row_count, site_index):
     return columns
 
 
-_OPEN_BUG = mark_open_bug("one changed slope outdates the families of all members of its regression")
-
-
-@pytest.mark.parametrize("slope_change", [0.0, pytest.param(0.5, marks=_OPEN_BUG)])
+@pytest.mark.parametrize("slope_change", [0.0, 0.5])
 def test_valid_refresh_loses_no_edge(slope_change):
     case, refreshed_case = (Case(partial(generate_columns, item), EDGES) for item in (0.0, slope_change))
     history = PlanHistory(*build_study(case, [ROW_COUNT] * 5, 1))
     plan, history.today = history.collect_roster().plan, date(2028, 1, 20)
     history.refresh_export("site00", build_study(refreshed_case, [ROW_COUNT], 2)[1]["site00"])
     errors = find_errors(case, history.search_graph())
-    assert history.roster.plan == plan and errors.keys() <= {"unresolved"}
-    check_promise(not errors, str(errors))
+    assert history.roster.plan == plan and errors == {}

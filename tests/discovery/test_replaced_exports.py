@@ -10,7 +10,6 @@ from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
 from tests.discovery.test_plan_histories import CASE, OWN_CAUSES
-from tests.support.open_bugs import check_promise, mark_open_bug
 
 ROW_COUNTS = (230_000, *[40_000] * 7)
 
@@ -98,7 +97,6 @@ def test_wrong_export_confirms_no_false_edge_among_categorical_effects(change_co
     assert find_errors(case, graph).keys() <= {"unresolved"}
 
 
-@mark_open_bug("a product has only the pooled contrast, which no site has")
 def test_site_in_service_with_swapped_levels_gives_no_false_edge():
     case = create_categorical_case((0, 0.7, -0.7))
     dictionary, tables = build_study(case, ROW_COUNTS, 1)
@@ -107,4 +105,4 @@ def test_site_in_service_with_swapped_levels_gives_no_false_edge():
     errors = find_errors(
         case, PlanHistory(dictionary, tables | {"site00": MemoryTable(columns)}).search_graph()
     )
-    check_promise("false" not in errors, str(errors))
+    assert errors.keys() <= {"unresolved"}

@@ -1,5 +1,6 @@
 """Converts each cohort's summaries to what an engine reads of them. No result depends on another cohort."""
 
+import math
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -47,7 +48,7 @@ class LoadedStratum(NamedTuple):
     level_counts: Indices
     # By usable variable with person-time.
     timed_marginals: dict[int, Marginal]
-    # By usable continuous variable of a subgroup: the distance of 0 from its median, in standard deviations.
+    # By usable continuous or ordinal variable of a subgroup: see `_measure_zero_distance`.
     zero_distances: dict[int, float]
 
 
@@ -132,11 +133,16 @@ def _convert_stratum(dictionary: Dictionary, inputs: tuple[RosterCohort, Arrays,
         {
             index: _measure_zero_distance(usable[index])
             for index in (dictionary.get_index(subgroup.name) for subgroup in dictionary.subgroups)
-            if index in usable and not usable[index].variable.is_discrete
+            if index in usable and usable[index].variable.type in ("continuous", "ordinal")
         },
     )
 
 
 def _measure_zero_distance(marginal: Marginal) -> float:
+    """Return by how many deviations the variable's center exceeds 0. Ordinal levels count from 1."""
+    if marginal.variable.is_discrete:
+        counts, values = np.array(marginal.level_counts), np.arange(1.0, len(marginal.level_counts) + 1)
+        mean, square = (math.fsum(counts * item) / max(counts.sum(), 1) for item in (values, values * values))
+        return float(mean / math.sqrt(square - mean * mean)) if np.count_nonzero(counts) > 1 else 0.0
     lower, median, upper = marginal.quantiles[[LOWER_INDEX, MEDIAN_INDEX, UPPER_INDEX]].tolist()
-    return abs(median) / (upper - lower) * 2 if upper > lower and not marginal.zero_count else 0.0
+    return median / (upper - lower) * 2 if upper > lower and not marginal.zero_count else 0.0

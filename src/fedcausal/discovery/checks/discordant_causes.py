@@ -1,4 +1,4 @@
-"""A family adjusts for a product of a discordant variable only in part, because it damps each site's own slope.
+"""A family adjusts only in part for a discordant variable's product, because it damps each site's slope.
 
 Its lack of fit is measured in the pool, where those slopes cancel. So the product's whole path counts as a
 possible bias, in any test but a table.
@@ -37,7 +37,10 @@ def check_discordant_causes(evidence: Evidence) -> Iterator[Finding[TestKey]]:
         x, y = edge.key.pair
         for cause, deviations in summary.site_deviations.items():
             if (
-                all(deviations[end] and is_linked[cause, end] and not is_excluded[cause, end] for end in (x, y))
+                all(
+                    deviations[end] and is_linked[cause, end] and not is_excluded[cause, end]
+                    for end in (x, y)
+                )
                 and not (cause in edge.key.given and evidence.tester.is_table_test(edge.key))
                 and abs(edge.effect) < _bound_bias(evidence, edge, cause, effects)
             ):

@@ -258,7 +258,8 @@ def check_lesser_inputs(evidence: Evidence) -> Iterator[Finding[TestKey]]:
             keys = [TestKey(*evidence.sort_pair(x, y), given - {x}) for x in sorted(inputs - {main_input})]
             edges = [key for key in keys if evidence.tests[key.pair].verdict == Verdict.DEPENDENT]
             if edges and all(
-                test.verdict == Verdict.INDEPENDENT and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
+                test.verdict == Verdict.INDEPENDENT
+                and abs(test.effect) < parameters.INDEPENDENT_Z * test.error
                 for test in evidence.tester.run_tests(keys)
             ):
                 for key in edges:
