@@ -4,24 +4,32 @@ import contextlib
 import json
 import shutil
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
 from fedcausal.protocol.errors import InputError
 from fedcausal.replication import object_store
+from fedcausal.replication.cold_segments import ColdSegments
 from fedcausal.replication.interface import SegmentUnavailableError
+from fedcausal.replication.maintenance import MaintenanceSchedule
 from testbed.object_server import age_segment_files
 from testbed.replication.cluster import Cluster, run_async, wait_until
 from tests.replication import test_maintenance
 from tests.replication.test_backfill import archive_segments, restart_empty
 from tests.replication.test_maintenance import list_segment_files
 
-SCHEDULE = replace(test_maintenance.SCHEDULE, object_listing_seconds=0.5, object_scrub_seconds=1.0)
+SCHEDULE = replace(
+    test_maintenance.SCHEDULE,
+    object_listing_seconds=0.5,
+    object_scrub_seconds=1.0,
+    object_retention_seconds=0,
+)
 
 
 @contextlib.asynccontextmanager
-async def run_cluster(directory, server, **overrides):
-    async with contextlib.aclosing(Cluster(directory, "abc", SCHEDULE, directory.name)) as cluster:
+async def run_cluster(directory, server, schedule=SCHEDULE, **overrides):
+    async with contextlib.aclosing(Cluster(directory, "abc", schedule, directory.name)) as cluster:
         for replica_id in "abc":
             server.write_settings(cluster.get_object_store_path(replica_id), **overrides)
         cluster.initialize_members()
@@ -131,6 +139,50 @@ async def test_old_disks_delete_no_object_of_the_newer_disks(tmp_path, object_se
         await start_from_disks("new")
         for digest, content in segments.items():
             assert await cluster.replicas["a"].read_segment(digest) == content
+
+
+@run_async
+async def test_old_disks_find_the_objects_that_later_writes_dropped(tmp_path, object_server):
+    async def collect_garbage():
+        for replica_id, replica in cluster.replicas.items():
+            await cluster.read_payloads(replica_id)
+            await replica._maintenance._compact_log()
+            await wait_until(lambda core=replica._driver.core: digest not in core.list_referenced_segments())
+            for _ in range(3):
+                await replica._maintenance._collect_garbage()
+
+    schedule = replace(SCHEDULE, object_retention_seconds=MaintenanceSchedule.object_retention_seconds)
+    async with run_cluster(tmp_path, object_server, schedule) as cluster:
+        await offload_segments(cluster, segments := await archive_segments(cluster))
+        await cluster.stop_replicas("abc")
+        for replica_id in "abc":
+            shutil.copytree(tmp_path / replica_id, tmp_path / f"old-{replica_id}")
+        await cluster.start_replicas("abc")
+        await cluster.wait_until_healthy()
+        await cluster.append(f"drop {(digest := min(segments))}".encode())
+        await collect_garbage()
+        assert all(digest in replica._driver.cold_segments.digests for replica in cluster.replicas.values())
+
+        await cluster.stop_replicas("abc")
+        for replica_id in "abc":
+            cluster.replace_disk(replica_id, tmp_path / f"old-{replica_id}")
+        await cluster.start_replicas("abc")
+        await cluster.wait_until_healthy()
+        assert await cluster.replicas["a"].read_segment(digest) == segments[digest]
+
+
+@run_async
+async def test_retention_of_an_object_continues_after_a_restart(tmp_path, monkeypatch):
+    async def retire_at(unix_time):
+        cold_segments = ColdSegments(tmp_path, SimpleNamespace(location_id="store"))
+        cold_segments.load_index()
+        with monkeypatch.context() as patch:
+            patch.setattr("fedcausal.replication.cold_segments.time", SimpleNamespace(time=lambda: unix_time))
+            return await cold_segments.retire_objects({owned_digest, "b" * 64}, retention_seconds=100)
+
+    (tmp_path / "objects-store").mkdir()
+    (tmp_path / "objects-store" / (owned_digest := "a" * 64)).touch()
+    assert [await retire_at(unix_time) for unix_time in (1000, 1099, 1100)] == [set(), set(), {owned_digest}]
 
 
 @run_async

@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import os
 import shutil
+import signal
 import threading
 import time
 from collections import Counter
@@ -124,6 +126,19 @@ def test_trail_matches_the_clients_record_under_replica_faults(create_deployment
     }
     assert expected <= recorded.keys()
     assert {key[0] for key in expected} == set(urls.values()) and {key[-1] for key in expected} == {200, 404}
+
+
+def test_stopped_replica_leaves_its_last_reads_to_its_peers(create_deployment):
+    deployment = create_deployment()
+    deployment.start_replicas()
+    leader = wait_until(deployment.cluster.find_leader)
+    follower = next(node for node in deployment.cluster.replicas.values() if node is not leader)
+    api.LIST_SEARCHES.call(deployment.connect(replica_id=follower.name), api.SearchListRequest(offset=7))
+    os.kill(follower.get_pid(), signal.SIGTERM)
+    wait_until(lambda: follower.get_exit_code() is not None)
+    options = "--json", "--identity=analyst", "--outcome=served", "-c", deployment.admin_path
+    records = json.loads(run_fedcausal("cluster", "audit", *options).stdout)["records"]
+    assert {(record["replica_id"], record["detail"]) for record in records} == {(follower.name, "offset=7")}
 
 
 def test_restore_continues_the_trail_of_the_backup(create_deployment):

@@ -79,6 +79,11 @@ class BlockRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     since: Annotated[float, Meta(ge=0, le=1e12)] = 0.0
 
 
+class CopyRequest(BlockRequest, frozen=True, forbid_unknown_fields=True):
+    # The leader is about to remove the replica, which therefore serves no further audited request.
+    is_final: bool = False
+
+
 class BlockPage(msgspec.Struct, frozen=True):
     # In the order in which the replica stored them.
     blocks: list[StoredBlock]
@@ -99,11 +104,11 @@ LIST_AUDIT_BLOCKS: Endpoint[BlockRequest, BlockPage] = Endpoint(
     BlockPage,
     "auditor",
 )
-COPY_AUDIT_BLOCKS: Endpoint[BlockRequest, BlockPage] = Endpoint(
+COPY_AUDIT_BLOCKS: Endpoint[CopyRequest, BlockPage] = Endpoint(
     "GET",
     "/v1/replica/audit-blocks",
     "The same, for another replica, which signs the request",
-    BlockRequest,
+    CopyRequest,
     BlockPage,
     None,
 )

@@ -17,7 +17,7 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
 from fedcausal.api.endpoints import GET_HEALTH
 from fedcausal.coordinator.api_monitor import monitor_own_listener, monitor_peer_apis
-from fedcausal.coordinator.audit.copying import copy_peer_trails
+from fedcausal.coordinator.audit.copying import copy_peer_trails, hand_over_trail
 from fedcausal.coordinator.duties import repeat_duty
 from fedcausal.coordinator.http.app import create_app
 from fedcausal.coordinator.listener import accept_connections
@@ -112,16 +112,20 @@ async def serve_replica(
 ) -> None:
     """Return after SIGINT or SIGTERM. Raise if the replica cannot start or its log fails.
 
-    A leader first runs `Node.prepare_stop`, which a second signal ends.
+    `Node.prepare_stop` and the handover of the audit trail come first. A second signal ends them.
     """
 
     async def wait_for_signal() -> None:
         await stop_requested.wait()
         stop_requested.clear()
 
+    async def finish_duties() -> None:
+        await node.prepare_stop()
+        await hand_over_trail(node)
+
     async def prepare_stop() -> None:
         await wait_for_signal()
-        steps = [asyncio.create_task(step) for step in (node.prepare_stop(), wait_for_signal())]
+        steps = [asyncio.create_task(step) for step in (finish_duties(), wait_for_signal())]
         await asyncio.wait(steps, timeout=_STOP_TIMEOUT, return_when=asyncio.FIRST_COMPLETED)
         for step in steps:
             step.cancel()

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from collections.abc import Collection, Iterable, Set
 from pathlib import Path
 
@@ -20,8 +21,8 @@ class ColdSegments:
     """`digests` indexes the objects. Without `objects` it stays empty.
 
     An object is *owned* once this disk has written it, or has seen the state refer to it. Only an owned one
-    is ever deleted, because a disk that is old does not know what the newer disk stored. An empty file marks
-    each, so a boot does not need the store.
+    is ever deleted, because a disk that is old does not know what the newer disk stored. A file marks each,
+    so a boot does not need the store. It is empty, or has the Unix time at which the object became garbage.
 
     Only `Offloader` calls the methods that change the store, in turn.
     """
@@ -116,6 +117,20 @@ class ColdSegments:
             await asyncio.to_thread(self._update_markers, digests, ())
         self._unmarked_digests = (self._unmarked_digests - digests) & self.owned_digests
 
+    async def retire_objects(self, garbage: Set[str], retention_seconds: float) -> set[str]:
+        """Record when each owned object became garbage, and return those after `retention_seconds`."""
+
+        def has_expired(digest: str) -> bool:
+            path = self._directory / digest
+            try:
+                retired_at = float(path.read_bytes())
+            except (FileNotFoundError, ValueError):
+                path.write_text(str(retired_at := time.time()))
+            return time.time() - retired_at >= retention_seconds
+
+        digests = self.owned_digests & garbage
+        return await asyncio.to_thread(set, filter(has_expired, digests)) if digests else set()
+
     def discard(self, digests: Collection[str]) -> None:
         """Remove the owned segments from the index at once. `delete_garbage` deletes their objects."""
         self._garbage |= self.owned_digests.intersection(digests)
@@ -145,7 +160,7 @@ class ColdSegments:
     def _update_markers(self, added: Iterable[str], removed: Iterable[str]) -> None:
         self._directory.mkdir(exist_ok=True)
         for digest in added:
-            (self._directory / digest).touch()
+            (self._directory / digest).write_bytes(b"")
         for digest in removed:
             (self._directory / digest).unlink(missing_ok=True)
         sync_directory(self._directory)

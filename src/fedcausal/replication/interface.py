@@ -224,7 +224,9 @@ class ReplicatedLog(Protocol):
     ) -> None:
         """On the leader, remove a member and add another in one step."""
 
-    async def remove_member(self, replica_id: str) -> None:
+    async def remove_member(
+        self, replica_id: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
         """On the leader, remove a member. Its certificate is refused from then on."""
 
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:

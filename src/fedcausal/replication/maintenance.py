@@ -34,6 +34,8 @@ class MaintenanceSchedule:
     """Time over which every segment is hashed once, in random order."""
     object_listing_seconds: float = 3600.0
     object_scrub_seconds: float = 30 * 86_400.0
+    object_retention_seconds: float = 30 * 86_400.0
+    """Time for which an unreferenced object stays. A snapshot of the disk refers to it, and has no copy."""
 
 
 class Maintenance:
@@ -127,12 +129,16 @@ class Maintenance:
             self._garbage.clear()
             return
         candidates &= self._list_garbage()
-        deletions = driver.store.delete(candidates & self._garbage)
-        driver.cold_segments.discard(candidates & self._garbage)
-        self._garbage = candidates - self._garbage
+        garbage = candidates & self._garbage
+        deletions = driver.store.delete(garbage)
+        self._garbage = candidates - garbage
         for outcome in await asyncio.gather(*deletions, return_exceptions=True):
             if outcome is not None:
                 _logger.error("cannot delete a segment: %s", outcome)
+        with contextlib.suppress(OSError):
+            retention_seconds = self._schedule.object_retention_seconds
+            if expired := await driver.cold_segments.retire_objects(garbage, retention_seconds):
+                driver.cold_segments.discard(expired & self._list_garbage())
 
     def update_missing_segments(self) -> frozenset[str]:
         """Return the live segments that this replica lacks, and put their count in its status."""

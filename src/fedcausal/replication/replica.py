@@ -213,8 +213,10 @@ class Replica:
     ) -> None:
         await membership.change_membership(self._driver, removed_id, (replica_id, address), before_proposal)
 
-    async def remove_member(self, replica_id: str) -> None:
-        await membership.change_membership(self._driver, replica_id, None)
+    async def remove_member(
+        self, replica_id: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+    ) -> None:
+        await membership.change_membership(self._driver, replica_id, None, before_proposal)
 
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:
         async with self._limit_time(

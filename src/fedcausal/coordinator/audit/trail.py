@@ -24,6 +24,7 @@ from fedcausal.api.audit import (
     AuditEntry,
     BlockPage,
     BlockRequest,
+    CopyRequest,
     StoredBlock,
     compress_entries,
 )
@@ -46,26 +47,31 @@ _SCRUB_PAGE_INTERVAL, _SCRUB_INTERVAL = 0.25, 86400.0
 _VOLUME_SHARES: dict[AuditCategory, float] = {"access": 0.1, "refusal": 0.02}
 # What waits for a failing disk. Beyond it the oldest blocks are dropped, which leaves a gap in their chains.
 _MAX_UNSAVED_BYTES = 64 << 20
+# Seconds for which a handover refuses requests. A replica whose removal has failed then serves them again.
+_HANDOVER_DURATION = 10.0
+_COPY_CHECK_INTERVAL = 0.05
+# At least one for each peer.
+_PEER_CURSOR_COUNT = 8
 
 
 class ChainWriter:
     def __init__(self, replica_id: str, category: AuditCategory) -> None:
         self._last_block = AuditBlock(replica_id, secrets.token_hex(8), category, -1, "", 0.0, 0.0, b"")
-        self._last_digest = ""
+        self.last_digest = ""
 
     def seal_block(self, entries: list[AuditEntry]) -> StoredBlock:
         last = self._last_block
         self._last_block = msgspec.structs.replace(
             last,
             index=last.index + 1,
-            previous_digest=self._last_digest,
+            previous_digest=self.last_digest,
             previous_sealed_at=last.sealed_at,
             sealed_at=max(last.sealed_at, *(entry.time for entry in entries)),
             compressed_entries=compress_entries(entries),
         )
         content = msgspec.msgpack.encode(self._last_block)
-        self._last_digest = compute_digest(content)
-        return StoredBlock(self._last_digest, content)
+        self.last_digest = compute_digest(content)
+        return StoredBlock(self.last_digest, content)
 
 
 class AuditTrail:
@@ -96,6 +102,9 @@ class AuditTrail:
         self._writer_id = secrets.token_hex(8)
         self._last_write_id = ""
         self._counted_at, self._quotas_checked_at = time.monotonic(), -float("inf")
+        self._handover_deadline = -float("inf")
+        # Of the peers' latest requests. A peer presents a cursor once it has stored the blocks before it.
+        self._peer_cursors: deque[str] = deque(maxlen=_PEER_CURSOR_COUNT)
         # Only the executor's thread uses these.
         self._chains: dict[AuditCategory, ChainWriter] = {}
         self._unsaved_blocks: deque[StoredBlock] = deque()
@@ -104,6 +113,11 @@ class AuditTrail:
         self._damaged_blocks: set[StoredBlock] = set()
         # The peers whose trails have been copied from the start since the last damaged block was found.
         self._rewound_ids: set[str] = set()
+
+    @property
+    def is_handing_over(self) -> bool:
+        """If so, no peer may ever copy a further entry, so the replica must not serve its request."""
+        return time.monotonic() < self._handover_deadline
 
     def record_entry(self, entry: AuditEntry) -> None:
         if entry.status < 400:
@@ -182,6 +196,29 @@ class AuditTrail:
 
     async def read_page(self, request: BlockRequest) -> BlockPage:
         return await self._run_in_thread(self._read_page, request)
+
+    async def serve_peer(self, request: CopyRequest) -> BlockPage:
+        self._peer_cursors.append(request.cursor)
+        if request.is_final:
+            await self._start_handover()
+        return await self.read_page(request)
+
+    async def hand_over_blocks(self) -> None:
+        """Start a handover, and return once a peer has copied the blocks. The caller sets the timeout."""
+        await self._start_handover()
+        digests = await self._run_in_thread(lambda: {chain.last_digest for chain in self._chains.values()})
+        checked_cursors: set[str] = set()
+        while True:
+            for cursor in set(self._peer_cursors) - checked_cursors:
+                checked_cursors.add(cursor)
+                page = await self.read_page(BlockRequest(cursor))
+                if not page.has_more and digests.isdisjoint(block.digest for block in page.blocks):
+                    return
+            await asyncio.sleep(_COPY_CHECK_INTERVAL)
+
+    async def _start_handover(self) -> None:
+        self._handover_deadline = time.monotonic() + _HANDOVER_DURATION
+        await self.flush_entries()
 
     async def get_cursor(self, replica_id: str) -> str:
         return await self._run_in_thread(self._get_cursor, replica_id)

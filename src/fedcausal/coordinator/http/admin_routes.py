@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from fedcausal.api import endpoints as api
+from fedcausal.coordinator.audit.copying import copy_final_blocks
 from fedcausal.coordinator.cluster_report import PROBE_BYTES
 from fedcausal.coordinator.http.router import Consistency, Context, Router
 from fedcausal.coordinator.http.routing import has_quorum
@@ -266,19 +267,29 @@ async def add_member(context: Context, request: api.MemberRequest) -> None:
         raise InputError(f"replica {replica_id!r} is already a member, at another address")
     context.audit.detail = f"url={request.url} replaces={request.replaces or ''}"
     # The URL comes first, so that clients can find the new member as soon as it can lead.
-    commit_url = partial(context.commit, commands.SetReplicaUrl(replica_id, request.url))
+    prepare_change = partial(_prepare_change, context, request.url, request.replaces)
     if request.replaces:
-        await log.replace_member(request.replaces, replica_id, request.peer_address, commit_url)
+        await log.replace_member(request.replaces, replica_id, request.peer_address, prepare_change)
     else:
-        await log.add_member(replica_id, request.peer_address, commit_url)
+        await log.add_member(replica_id, request.peer_address, prepare_change)
     _log_action(context, "member added")
 
 
 @router.serve(api.REMOVE_MEMBER, Consistency.LEADER)
 async def remove_member(context: Context) -> None:
     _check_membership_request(context)
-    await context.node.store.log.remove_member(context.path["replica_id"])
+    replica_id = context.path["replica_id"]
+    url = context.node.store.get_member_urls().get(replica_id, "")
+    await context.node.store.log.remove_member(replica_id, partial(_prepare_change, context, url, replica_id))
     _log_action(context, "member removed")
+
+
+async def _prepare_change(context: Context, url: str, removed_id: str | None) -> None:
+    """The command carries the request's audit entry, which a membership change cannot."""
+    if url:
+        await context.commit(commands.SetReplicaUrl(context.path["replica_id"], url))
+    if removed_id:
+        await copy_final_blocks(context.node, removed_id)
 
 
 @router.serve(api.FORCE_REMOVAL, Consistency.LOCAL)

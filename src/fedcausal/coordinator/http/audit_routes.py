@@ -1,6 +1,6 @@
 """The endpoints that serve a replica's copy of the audit trail."""
 
-from fedcausal.api.audit import COPY_AUDIT_BLOCKS, LIST_AUDIT_BLOCKS, BlockPage, BlockRequest
+from fedcausal.api.audit import COPY_AUDIT_BLOCKS, LIST_AUDIT_BLOCKS, BlockPage, BlockRequest, CopyRequest
 from fedcausal.coordinator.http.authentication import UnauthenticatedError
 from fedcausal.coordinator.http.router import Consistency, Context, Router
 
@@ -14,7 +14,7 @@ async def list_audit_blocks(context: Context, request: BlockRequest) -> BlockPag
 
 
 @router.serve(COPY_AUDIT_BLOCKS, Consistency.LOCAL, is_routine=True)
-async def copy_audit_blocks(context: Context, request: BlockRequest) -> BlockPage:
+async def copy_audit_blocks(context: Context, request: CopyRequest) -> BlockPage:
     if not context.node.replica_proofs.is_from_member(context.headers):
         raise UnauthenticatedError("the request is not signed by a member of the cluster")
-    return await context.node.audit_trail.read_page(request)
+    return await context.node.audit_trail.serve_peer(request)

@@ -74,12 +74,10 @@ class RequestAudit:
 def start_audit(node: Node, request: Request, is_write: bool = False) -> RequestAudit:
     scope = request.scope
     audit = RequestAudit(scope["method"], scope["path"], scope["client"][0] if scope["client"] else "")
-    if audit.method == "GET":
-        return audit
-    request_id = secrets.token_hex(8)
+    request_id = ""
     if _ORIGIN_HEADER in request.headers and node.replica_proofs.is_from_member(request.headers):
         request_id, _, audit.address = request.headers[_ORIGIN_HEADER].partition(" ")
         audit.is_forwarded = True
     if is_write:
-        audit.request_id = request_id
+        audit.request_id = request_id or secrets.token_hex(8)
     return audit

@@ -95,6 +95,9 @@ async def handle_request(node: Node, operation: Operation, request: Request) -> 
     audit, status = start_audit(node, request, operation.is_write), 500
     try:
         response = await _build_response(node, operation, request, audit)
+        if node.audit_trail.is_handing_over and _needs_own_entry(operation, audit, response.status_code):
+            error = UnavailableError(f"replica {node.settings.replica_id!r} is being stopped or removed")
+            response = _build_error_response(node, operation, error)
         status = response.status_code
     except asyncio.CancelledError:
         status = 503
@@ -121,6 +124,12 @@ def _should_audit(operation: Operation, audit: RequestAudit, status: int) -> boo
         # Programs meet the other errors in every failover. Replicas probe each other without a token.
         return status in (401, 403) and (operation.endpoint is not GET_LINK_PROBE or bool(audit.token_hash))
     return True
+
+
+def _needs_own_entry(operation: Operation, audit: RequestAudit, status: int) -> bool:
+    """The log has the entry of an admin's write. An analyst's can return statistics without one."""
+    is_logged = operation.is_write and operation.endpoint.role == "admin"
+    return status < 400 and _should_audit(operation, audit, status) and not is_logged
 
 
 def _record_content(endpoint: Endpoint[Any, Any], audit: RequestAudit, content: bytes) -> None:

@@ -1,0 +1,63 @@
+"""The audit entries of requests that a follower forwards, and of a replica that is removed."""
+
+import pytest
+
+from fedcausal.api import endpoints as api
+from fedcausal.coordinator.audit import copying, trail
+from fedcausal.protocol.errors import UnavailableError
+from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
+from testbed.scripted_site import DICTIONARY
+from tests.coordinator.test_audit import run_audit, send_request
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """Only a handover copies blocks."""
+    monkeypatch.setattr(copying, "COPY_INTERVAL", 100 * TIMEOUT)
+    monkeypatch.setattr(copying, "_HANDOVER_TIMEOUT", TIMEOUT)
+    with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
+        wait_until(lambda: not api.GET_CLUSTER.call(cluster.admin).is_degraded)
+        yield cluster
+
+
+def find_follower_id(cluster):
+    return min(cluster.nodes.keys() - {cluster.find_leader_id()})
+
+
+def list_records(cluster, path):
+    return run_audit(cluster, "--json", f"--path={path}").decode_json()["records"]
+
+
+def test_trail_keeps_the_reads_and_the_removal_of_a_running_replica(cluster):
+    removed_id = find_follower_id(cluster)
+    connection = cluster.connect_to(removed_id, retry_timeout=TIMEOUT)
+    api.LIST_SEARCHES.call(connection, api.SearchListRequest(offset=7))
+    token = cluster.admin.credential.token
+    response = send_request(cluster, "DELETE", f"/v1/cluster/members/{removed_id}", token, connection.url)
+    assert response.status_code == 204
+    cluster.stop_replica(removed_id)
+
+    assert [item["detail"] for item in list_records(cluster, "/v1/searches")] == ["offset=7"]
+    removals = list_records(cluster, "/v1/cluster/members")
+    assert [(item["identity"], item["outcome"]) for item in removals] == [("admin", "applied")]
+
+
+def test_replica_serves_no_audited_read_until_its_handover_ends(cluster, monkeypatch):
+    monkeypatch.setattr(trail, "_HANDOVER_DURATION", 100 * TIMEOUT)
+    follower_id = find_follower_id(cluster)
+    cluster.run_coroutine(copying.copy_final_blocks(cluster.nodes[cluster.find_leader_id()], follower_id))
+    with pytest.raises(UnavailableError, match="being stopped or removed"):
+        api.LIST_SEARCHES.call(cluster.connect_to(follower_id), api.SearchListRequest())
+    assert api.GET_HEALTH.call(cluster.connect_to(follower_id)).replica_id == follower_id
+
+    monkeypatch.setattr(trail, "_HANDOVER_DURATION", 0.0)
+    cluster.run_coroutine(copying.copy_final_blocks(cluster.nodes[cluster.find_leader_id()], follower_id))
+    assert api.LIST_SEARCHES.call(cluster.connect_to(follower_id, TIMEOUT), api.SearchListRequest()) == []
+
+
+def test_forwarded_read_has_one_record(cluster):
+    follower_id, token = find_follower_id(cluster), cluster.admin.credential.token
+    url = cluster.connect_to(follower_id).url
+    wait_until(lambda: send_request(cluster, "GET", "/v1/webhook", token, url).status_code == 404)
+    records = list_records(cluster, "/v1/webhook")
+    assert [item["replica_id"] for item in records if item["status"] == 404] == [follower_id]
