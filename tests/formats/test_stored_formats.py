@@ -83,7 +83,7 @@ def check_new_graph_is_verified(client, cluster, directory, release):
     assert report.outcome == ("incomplete" if unchecked else "verified")
     if plan_check := unchecked.pop("plan", None):
         assert f"commit {EARLIER_COMMITS[release]}" in plan_check.summary
-    assert list(unchecked) == ["fits"] * (release in RELEASES_WITH_EXPLANATIONS), unchecked
+    assert not unchecked, unchecked
     earlier, current = map(read_answers, (directory / "results/evidence.zip", directory / "new.zip"))
     assert current and current.items() <= earlier.items()
     options = ["--roster-from", directory / "new.zip", "--seed", SEED, "--no-report"]
