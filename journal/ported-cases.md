@@ -33,7 +33,7 @@ The record of 0.10.0 counts the 40 open scripts without naming all of them. So t
 | `unrequested_answer_breaks_verify` | Port holds | The mock site signs its cohorts, has a floor share, and writes today's ledger entries. The unrequested query is a family query |
 | `stability_overstates` | Port holds | **Its oracle changed**, as explained below the table. It has the strong thirteenth pair, and requires a stable weak one too |
 | `forged_roster_verifies`, `forged_cohort_lists_verify`, `omitted_answers_verify` | Ported earlier, as tests | `test_repeated_search_on_forged_inputs_fails`, `test_cluster_cannot_change_what_a_site_states`, `test_every_altered_field_is_found` and `test_omitted_answer` |
-| `dagitty_reserved_name` | **Not run** | R was not installed. `test_dagitty_reserved_name_is_changed` checks the exported text only |
+| `dagitty_reserved_name` | Holds | On f386ed8c, with conda-forge's `r-dagitty` |
 | **`stall`** | | |
 | `long_error_fails_search`, `inconsistent_marginal_fails_search` | Ports hold | The same mock site. Each requires that the trigger was submitted. The site is excluded as `invalid_answer` |
 | `official_slots_block_search` | Port holds | Its first search bought every answer, so nothing waited. The port stops the site before any search |
@@ -42,12 +42,14 @@ The record of 0.10.0 counts the 40 open scripts without naming all of them. So t
 | `quota_refusal_pauses_search_forever`, `quota_only_offer_blocks_submit` | Ports hold | There are no quotas. Four paused exploratory searches must publish, and an approved offer without cohorts must block no submission |
 | `offer_exceeds_size_limit` | Port holds | It has identifiers. A variant with populations [fails](bugs/populations-exceed-offer-limit.md) |
 | `additions_exhaust_file_descriptors`, `upgrade_waits_for_api_port` from 0.11.0 | Hold | |
-| `addition_limit_is_399` | **Not run** | The limit is now 2,000. `test_sealed_group_holds_no_descriptor_for_its_entries` checks both sides of a limit of 40 |
-| `ad_hoc_tests_stop_packing` | **Not run** | It takes up to 20 minutes. `test_roster_with_many_small_segments_is_packed` packs 17,000 segments, without processes |
+| `addition_limit_is_399` | Holds | On f386ed8c. The limit is now 2,000. `test_sealed_group_holds_no_descriptor_for_its_entries` checks both sides of a limit of 40 |
+| `ad_hoc_tests_stop_packing` | **Stops in its harness** | With withdrawals in place of `--search-rho`, all 16,000 tests were decided. It then moves the wall clock by two days, but the state's clock now counts only elapsed time, so nothing was due. `test_roster_with_many_small_segments_is_packed` packs 17,000 segments, without processes |
 | **`method` and `scale`** | | |
 | `continued_search_loses_separation` | Port holds | None of the 64 correct separations without the withheld variable may become adjacent. Night 4 has no new noise, because the site offered no cohort after a second restriction |
 | `history_changes_graph` | Mechanism gone | No search continues from a graph: `test_graph_does_not_depend_on_earlier_searches`. The first search still fixes the plan, which is part of the roster |
-| `clinical_registry`, both cases, and `bug_reads_depose_leader` | **Not reached** | They need more time, or an idle core for the leader |
+| `clinical_registry --control` | Holds | On f386ed8c |
+| `clinical_registry` | **Exits with 1** | On f386ed8c it has no false edge, separation, mark or effect. But only 22 of its 40 sampled effects are free, and it requires 32. Release 0.10.0 also gives 22, and one false separation |
+| `bug_reads_depose_leader` | **Not reached** | It needs an idle core for the leader |
 | **The cases of 0.10.0** | | |
 | The five of the group `interface` | Hold | |
 | `core/worker_crash_drops_explanations` | Port holds | It is in `tests/cases/core/`. It also holds with `--control`, and exits with 1 on 0.10.0 |
