@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedcausal.simulation.local_cluster import reserve_port
+from fedcausal.simulation.local_study import derive_site_secret
 from testbed import omop_tables
 from testbed.databases import PASSWORD, create_duckdb_file, start_postgresql
 from tests.support.manual import Terminal, list_blocks, wait_until
@@ -84,7 +85,13 @@ def test_three_databases_give_a_verified_graph_and_a_hazard_ratio_in_a_populatio
                 url = create_duckdb_file(directory / "omop.duckdb", tables)
             else:
                 url = server.create_database(tables).replace("admin@", "steward@")
-            replacements = {"/mnt/backup/": "", "postgresql://steward@db.example.org/cdm": url}
+            # The secret determines the noise. About 1 random draw in 75 moves the hazard ratio by 0.1.
+            (directory / "secret").write_text(derive_site_secret(1, name).hex())
+            replacements = {
+                "/mnt/backup/": "",
+                "postgresql://steward@db.example.org/cdm": url,
+                "--checkpoint": "--secret secret --checkpoint",
+            }
             outputs = run_block(machines.enter_context(Terminal(directory, replacements)), steward_block)
             assert "concept_ancestor" in outputs[2]
             return outputs[-2]
