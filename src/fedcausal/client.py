@@ -41,6 +41,7 @@ from fedcausal.evidence.description.results import Description, DescriptionReque
 from fedcausal.evidence.explanation.explainer import Explanation
 from fedcausal.evidence.explanation.graph_diff import GraphDiff
 from fedcausal.evidence.explanation.stability import EdgeStability
+from fedcausal.evidence.result_files import check_result_files
 from fedcausal.export.formats import export_graph
 from fedcausal.export.names import ExportFormat, UndeterminedAs
 from fedcausal.export.tables import EDGE_COLUMNS, list_edge_rows
@@ -497,6 +498,7 @@ class Client:
         from fedcausal.evidence.bundle import verifier_files
         from fedcausal.evidence.bundle.archive import check_replacement
 
+        check_result_files(Path(output_directory))
         graph = self.get_graph(search_id)
         if not graph.possibly_not_latest and not Path(output_directory, "evidence.zip").exists():
             remove_output(Path(output_directory, "report.html"))

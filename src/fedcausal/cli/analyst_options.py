@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
+from fedcausal.evidence.result_files import check_result_files
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.files import read_input
 
@@ -118,6 +119,7 @@ def create_output_directory(directory: Path) -> None:
     except OSError as error:
         cause = "it is a file" if directory.is_file() else error.strerror
         raise InputError(f"cannot create output directory {directory}: {cause}") from error
+    check_result_files(directory)
 
 
 def split_names(text: str) -> list[str]:

@@ -25,7 +25,7 @@ from fedcausal.site.storage.directory import (
     move_identifier_copies,
     read_secret,
 )
-from fedcausal.transport.connection import Credential, write_credential
+from fedcausal.transport.connection import Credential, read_credential, write_credential
 from fedcausal.transport.credentials import compute_authority_fingerprint
 
 
@@ -53,6 +53,7 @@ def enrol_site(
         SiteKeys(secret)
     if (directory := SiteDirectory(site_directory)).is_further_study:
         raise InputError(f"{site_directory} is the directory of a study; enrol {directory.site.path}")
+    _check_credential_path(directory, invitation.name)
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with directory.hold_lock("config"), ExitStack() as stack:
         history = read_remaining_history(directory, invitation.name)
@@ -227,6 +228,17 @@ def _choose_new_secret(directory: SiteDirectory, secret: bytes | None, is_enroll
     if secret not in (None, installed):
         raise InputError(f"{path} already holds another secret; it is never replaced")
     return None
+
+
+def _check_credential_path(directory: SiteDirectory, site_name: str) -> None:
+    """A directory that is no site's yet can hold a user's own file with the credential's name."""
+    path = directory.credential_path
+    if not path.exists() or directory.config_path.exists() or directory.secret_path.exists():
+        return
+    with suppress(InputError):
+        if read_credential(path).name == site_name:
+            return
+    raise InputError(f"{path} is not a credential of {site_name!r}; move it, or enrol in a new directory")
 
 
 def _check_checkpoint_path(path: Path) -> None:

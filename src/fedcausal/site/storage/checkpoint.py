@@ -31,9 +31,17 @@ class Checkpoint(msgspec.Struct, frozen=True):
     format_version: int = CHECKPOINT_FORMAT_VERSION
 
 
+class _RequiredFields(msgspec.Struct):
+    """Every release writes these. Without them, any JSON object would be a checkpoint without charges."""
+
+    sequence_number: int
+    digest: str
+
+
 def read_checkpoint(path: Path) -> Checkpoint:
     try:
-        checkpoint = msgspec.json.decode(read_input(path), type=Checkpoint)
+        msgspec.json.decode(content := read_input(path), type=_RequiredFields)
+        checkpoint = msgspec.json.decode(content, type=Checkpoint)
     except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:
         raise LedgerError(f"cannot read ledger checkpoint {path}: {error}") from error
     if checkpoint.format_version != 1:
