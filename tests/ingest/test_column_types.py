@@ -148,3 +148,24 @@ def test_misspelled_column_of_a_dictionary_is_refused(tmp_path, column):
     (tmp_path / "variables.csv").write_text(f"name,type,{column}\nx,count,5\n")
     with pytest.raises(InputError, match=f"column '{column}' would be ignored"):
         read_dictionary(tmp_path / "variables.csv")
+
+
+@pytest.mark.parametrize("column", ["units", "descripton"])
+def test_misspelled_annotation_column_of_a_dictionary_is_refused(tmp_path, column):
+    (tmp_path / "variables.csv").write_text(f"name,type,{column}\nx,continuous,g/L\n")
+    with pytest.raises(InputError, match=f"column '{column}' would be ignored"):
+        read_dictionary(tmp_path / "variables.csv")
+
+
+def test_bit_string_of_duckdb_is_refused_by_name_only_where_it_is_read(tmp_path):
+    execute_statements(url := str(tmp_path / "x.duckdb"), "SELECT 1")
+    assert read_query(url, tmp_path, "SELECT 2 AS x, CAST('1' AS BIT) AS y").tolist() == [2]
+    mapping = 'variables.x.prefixes = { 1 = "yes", "" = "other" }'
+    with pytest.raises(InputError, match="unsupported bit"):
+        read_query(url, tmp_path, "SELECT CAST('1' AS BIT) AS x", "categorical,yes|other", mapping)
+
+
+@pytest.mark.xfail(strict=True, reason="the driver returns a UHUGEINT from 2^127 as a negative number")
+def test_large_unsigned_integer_of_duckdb_keeps_its_sign(tmp_path):
+    execute_statements(url := str(tmp_path / "x.duckdb"), "SELECT 1")
+    assert read_query(url, tmp_path, f"SELECT CAST('{3 * 10**38}' AS UHUGEINT) AS x")[0] > 0

@@ -345,6 +345,63 @@ def test_last_value_follows_measurement_time(create_database, tmp_path):
     assert extract_last_values(create_database, tmp_path, columns) == [10]
 
 
+@pytest.mark.parametrize(
+    "times",
+    [
+        ["6:00 PM", "8:00 AM", "12:30 PM", "12:45 AM"],
+        ["12:05:10 pm", "12:05:09 pm", "11:59:59 am"],
+        ["1:00 p.m.", "09:00", "11:00 a.m."],
+        ["1800", "0800", "175959", "6:00 AM"],
+        ["18:00:00.5", "18:00:00", "unknown", "99:x"],
+    ],
+)
+def test_last_value_reads_each_notation_of_measurement_time(create_database, tmp_path, times):
+    """The first time is the latest, and has the smallest value."""
+    values = pa.array(np.arange(1.0, len(times) + 1))
+    columns = {"person_id": [1] * len(times), "measurement_time": pa.array(times), "value_as_number": values}
+    assert extract_last_values(create_database, tmp_path, columns) == [1]
+
+
+@pytest.mark.parametrize(
+    ("cohort", "table_name", "assignment", "condition"),
+    [
+        ({"index": {"domain": "drug", "concepts": [11]}}, "drug_exposure", None, "drug_concept_id = 13"),
+        ({"index": {"domain": "visit"}}, "visit_occurrence", None, "visit_concept_id = 30"),
+        ({"definition_id": 7}, "condition_occurrence", None, "condition_concept_id = 21"),
+        ({"definition_id": 7}, "cohort", "cohort_start_date = NULL", "cohort_definition_id = 7"),
+        (
+            {"definition_id": 7, "censor_at_cohort_end": True},
+            "cohort",
+            "cohort_end_date = '1970-01-01'",
+            "cohort_definition_id = 7",
+        ),
+    ],
+)
+def test_row_without_a_valid_date_is_refused_with_a_count(
+    create_database, tmp_path, cohort, table_name, assignment, condition
+):
+    assignment = assignment or f"{TABLES[table_name].column_names[2]} = NULL"
+    column_name, _, value = condition.split()
+    row_count = TABLES[table_name][column_name].to_pylist().count(int(value))
+    execute_statements(
+        url := create_database(TABLES), f"UPDATE {table_name} SET {assignment} WHERE {condition}"
+    )
+    with pytest.raises(InputError, match=f"^{row_count:,} rows break .* a row of {table_name} "):
+        extract_rows(url, tmp_path, cohort, {"x": VARIABLES["condition 7"]})
+
+
+def test_row_without_a_date_is_accepted_if_the_study_does_not_read_it(create_database, tmp_path):
+    execute_statements(
+        url := create_database(TABLES),
+        "UPDATE condition_occurrence SET condition_start_date = NULL WHERE condition_concept_id = 30",
+        "UPDATE drug_exposure SET drug_exposure_start_date = NULL",
+        "UPDATE cohort SET cohort_start_date = NULL WHERE cohort_definition_id = 8",
+    )
+    rows, _ = extract_rows(url, tmp_path, {"definition_id": 7}, {"x": VARIABLES["condition 7"]})
+    expected = compute_expected_rows({"definition_id": 7}, RELEASE_DATE)
+    assert [row["x"] for row in rows] == [row["condition 7"] for row in expected]
+
+
 def test_duckdb_file_may_have_the_name_of_its_schema(tmp_path):
     create_duckdb_file(tmp_path / "other", {("cdm", name): item for name, item in TABLES.items()})
     url = str((tmp_path / "other").rename(tmp_path / "cdm.duckdb"))

@@ -53,6 +53,13 @@ _HEADER = ("name", "type", "levels", "lower", "upper")
 _DECLARATION_COLUMNS = ("derived_from", "applies_if", "tier")
 _FOLLOW_UP_COLUMNS = ("time", "horizon")
 _ANNOTATION_COLUMNS = ("unit", "description")
+_OPTIONAL_COLUMNS = (
+    *_HEADER[2:],
+    *_DECLARATION_COLUMNS,
+    *_FOLLOW_UP_COLUMNS,
+    "cut_points",
+    *_ANNOTATION_COLUMNS,
+)
 _BINARY_SPELLINGS = {"false": "0", "no": "0", "true": "1", "yes": "1"}
 _LEVEL_SEPARATOR = "|"
 _MIN_COLUMN_SIMILARITY = 0.62
@@ -63,8 +70,7 @@ _FORMULA_START = re.compile(r"'*[=+\-@]")
 
 def read_dictionary(path: Path) -> Dictionary:
     """Raise InputError, with the line and the cause, unless every row is a valid variable."""
-    optional_columns = (*_HEADER[2:], *_DECLARATION_COLUMNS, *_FOLLOW_UP_COLUMNS, "cut_points")
-    rows, delimiter = read_table_rows(path, ("name", "type"), optional_columns)
+    rows, delimiter = read_table_rows(path, _HEADER[:2], _OPTIONAL_COLUMNS)
     return parse_dictionary_rows(path, {f"line {line}": row for line, row in rows.items()}, delimiter)
 
 

@@ -43,10 +43,17 @@ _COUNT_EXPRESSIONS = {
     "days": "COUNT(DISTINCT day_offset)",
     "concepts": "COUNT(DISTINCT concept_id)",
 }
-# The column is text, and can hold anything. Times of 24 hours sort as text once they have two digits.
-_MEASUREMENT_TIME = """CASE WHEN UPPER(CAST(r.measurement_time AS TEXT)) LIKE '%M' THEN NULL
-  WHEN CAST(r.measurement_time AS TEXT) LIKE '_:__%' THEN '0' || CAST(r.measurement_time AS TEXT)
-  WHEN CAST(r.measurement_time AS TEXT) LIKE '__:__%' THEN CAST(r.measurement_time AS TEXT) END"""
+_TIME_TEXT = "UPPER(TRIM(REPLACE(CAST(r.measurement_time AS TEXT), '.', '')))"
+_TIME_HOUR = f"CAST(SPLIT_PART({_TIME_TEXT}, ':', 1) AS INT)"
+# The column is text, and can hold anything. 18:05, 6:05 PM, 1805 and 180500 give the same sortable digits.
+_MEASUREMENT_TIME = f"""CASE
+  WHEN REGEXP_LIKE({_TIME_TEXT}, '^[0-9][0-9]?:[0-9][0-9]') THEN
+    LPAD(CAST(CASE WHEN {_TIME_TEXT} LIKE '%AM' THEN {_TIME_HOUR} % 12
+      WHEN {_TIME_TEXT} LIKE '%PM' THEN {_TIME_HOUR} % 12 + 12 ELSE {_TIME_HOUR} END AS TEXT), 2, '0')
+    || SUBSTRING(SPLIT_PART({_TIME_TEXT}, ':', 2), 1, 2)
+    || RPAD(RTRIM(SPLIT_PART({_TIME_TEXT}, ':', 3), 'APM '), 9, '0')
+  WHEN REGEXP_LIKE({_TIME_TEXT}, '^[0-2][0-9][0-5][0-9]([0-5][0-9])?$') THEN RPAD({_TIME_TEXT}, 13, '0')
+  END"""
 _CONCEPT_SETS = """
 SELECT variable_index, concept_id FROM (
   SELECT variable_index, concept_id, is_excluded FROM listed_concept
@@ -103,24 +110,29 @@ def list_concept_sets(study: Study) -> dict[int, ConceptSet]:
     return {index: item for index, item in concept_sets.items() if item.concepts}
 
 
-def compile_study(study: Study, cutoff_date: date, locations: TableLocations, dialect: str) -> str:
-    definitions = dict(enumerate(study.variables.values()))
+def define_concept_sets(concept_sets: Mapping[int, ConceptSet]) -> list[str]:
+    """Return the common table expressions up to `concept_set`, or nothing without `concept_sets`."""
     concepts = (
         (index, concept_id, int(item.descendants), is_excluded)
-        for index, item in list_concept_sets(study).items()
+        for index, item in concept_sets.items()
         for is_excluded, concept_ids in enumerate((item.concepts, item.excluded_concepts))
         for concept_id in sorted(concept_ids)
     )
+    listed = _define_values(
+        "listed_concept(variable_index, concept_id, has_descendants, is_excluded)", concepts
+    )
+    return [*listed, f"concept_set AS ({_CONCEPT_SETS})"] if listed else []
+
+
+def compile_study(study: Study, cutoff_date: date, locations: TableLocations, dialect: str) -> str:
+    definitions = dict(enumerate(study.variables.values()))
     units = (
         (index, unit_id, *map(_format_float, (factor, *_get_bounds(item))))
         for index, item in definitions.items()
         if isinstance(item, LastValue)
         for unit_id, factor in sorted(item.unit_factors.items())
     )
-    listed = _define_values(
-        "listed_concept(variable_index, concept_id, has_descendants, is_excluded)", concepts
-    )
-    tables = [*listed, f"concept_set AS ({_CONCEPT_SETS})"] if listed else []
+    tables = define_concept_sets(list_concept_sets(study))
     tables += _define_values("listed_unit(variable_index, unit_concept_id, factor, minimum, maximum)", units)
     tables += _define_patients(study.cohort, f"CAST('{cutoff_date.isoformat()}' AS DATE)")
     groups: dict[object, dict[int, Definition]] = defaultdict(dict)

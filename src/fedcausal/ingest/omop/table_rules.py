@@ -1,10 +1,13 @@
 """The rules of the OMOP Common Data Model that the compiled query relies on."""
 
+from collections import defaultdict
+from collections.abc import Iterator
 from datetime import date
 
 from fedcausal.ingest.errors import DataError
-from fedcausal.ingest.omop.query import TableLocations, translate_query
-from fedcausal.ingest.omop.study_file import Demographic, Study
+from fedcausal.ingest.omop.domains import DOMAIN_TABLES, Domain
+from fedcausal.ingest.omop.query import TableLocations, define_concept_sets, translate_query
+from fedcausal.ingest.omop.study_file import ConceptSet, Demographic, Study, WindowedDefinition
 from fedcausal.ingest.sources.database import Database
 
 _START, _END = (f"CAST(observation_period_{name}_date AS DATE)" for name in ("start", "end"))
@@ -30,7 +33,7 @@ def check_tables(database: Database, study: Study, locations: TableLocations, cu
         [(count,)] = database.fetch_rows(translate_query(template, locations, database.dialect))
         return count
 
-    for rule, template in _RULES.items():
+    for rule, template in (*_RULES.items(), *_iterate_study_rules(study)):
         if count := count_rows(template):
             raise DataError(f"{count:,} rows break this rule of the OMOP Common Data Model: {rule}")
     if cutoff_date > (today := date.today()) and (
@@ -48,3 +51,27 @@ def check_tables(database: Database, study: Study, locations: TableLocations, cu
         not count_rows("SELECT COUNT(*) FROM (SELECT 1 AS one FROM concept_ancestor LIMIT 1) AS sample")
     ):
         raise DataError("the table concept_ancestor has 0 rows, so no descendant would match; load it")
+
+
+def _iterate_study_rules(study: Study) -> Iterator[tuple[str, str]]:
+    """Yield rules like `_RULES`, for only the rows that the study reads."""
+    cohort, concept_sets = study.cohort, defaultdict[Domain, list[ConceptSet]](list)
+    if cohort.index:
+        concept_sets[cohort.index.domain].append(cohort.index)
+    else:
+        entries = f"SELECT COUNT(*) FROM cohort WHERE cohort_definition_id = {cohort.definition_id}"
+        yield "a row of cohort has a cohort_start_date", f"{entries} AND cohort_start_date IS NULL"
+        if cohort.censor_at_cohort_end:
+            is_reversed = "CAST(cohort_end_date AS DATE) < CAST(cohort_start_date AS DATE)"
+            yield "a row of cohort does not end before it starts", f"{entries} AND {is_reversed}"
+    for definition in study.variables.values():
+        if isinstance(definition, WindowedDefinition) and definition.domain != "death":
+            concept_sets[definition.domain].append(definition.concept_set)
+    for domain, items in concept_sets.items():
+        table = DOMAIN_TABLES[domain]
+        template = f"SELECT COUNT(*) FROM {table.name} WHERE {table.date_column} IS NULL"
+        if all(item.concepts for item in items):
+            template = f"""
+                WITH {", ".join(define_concept_sets(dict(enumerate(items))))}
+                {template} AND {table.concept_column} IN (SELECT concept_id FROM concept_set)"""
+        yield f"a row of {table.name} has a {table.date_column}", template

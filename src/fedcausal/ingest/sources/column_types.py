@@ -4,7 +4,8 @@ A column of any other type keeps only the name of that type. So a query may retu
 identifier that reads it is refused.
 """
 
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -18,6 +19,8 @@ from fedcausal.ingest.mapping.conversion import is_number_type, is_text_type
 _TYPE_NAME_KEY, _TYPE_MODIFIER_KEY = b"POSTGRESQL:type", b"POSTGRESQL:typmod"
 # The driver returns MONEY and OID as integers too, but not as their values.
 _INTEGER_NAMES = ("int2", "int4", "int8")
+# DuckDB returns these as their storage bytes, which would be read as text.
+_ENCODED_DUCKDB_TYPE = re.compile(r"(BIT|GEOMETRY)\b")
 _MAX_DIGIT_COUNT = 38
 # PostgreSQL adds this to a NUMERIC's precision and scale.
 _TYPE_MODIFIER_OFFSET = 4
@@ -28,9 +31,17 @@ class _Conversion(NamedTuple):
     convert_array: Callable[[pa.Array], pa.Array]
 
 
-def convert_columns(batches: pa.RecordBatchReader, time_zone: str | None) -> pa.RecordBatchReader:
+def convert_columns(
+    batches: pa.RecordBatchReader, time_zone: str | None, duckdb_type_names: Sequence[str] | None = None
+) -> pa.RecordBatchReader:
     """`time_zone` is that of a session whose driver labels every timestamp as UTC."""
-    conversions = [_choose_conversion(field, time_zone) for field in batches.schema]
+    type_names = duckdb_type_names or [""] * len(batches.schema)
+    conversions = [
+        _keep_type_name(name.lower())
+        if _ENCODED_DUCKDB_TYPE.match(name)
+        else _choose_conversion(field, time_zone)
+        for field, name in zip(batches.schema, type_names, strict=True)
+    ]
     schema = pa.schema(zip(batches.schema.names, (item.data_type for item in conversions), strict=True))
 
     def convert_batch(batch: pa.RecordBatch) -> pa.RecordBatch:

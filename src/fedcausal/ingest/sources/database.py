@@ -65,14 +65,16 @@ class Database:
             if self.dialect == "duckdb":
                 if (relation := self.cursor.sql(sql)) is None:
                     raise DataError("the statement returns no rows; expected a query")
+                type_names = list(map(str, relation.types))
                 reader = relation.to_arrow_reader(BLOCK_ROW_COUNT)
             else:
+                type_names = None
                 with _use_default_signal_actions():
                     self.cursor.execute(sql)
                     reader = self.cursor.fetch_record_batch()
             with reader:
                 batches = reader if self.dialect == "duckdb" else _read_interruptibly(reader)
-                yield convert_columns(batches, self.time_zone)
+                yield convert_columns(batches, self.time_zone, type_names)
         except (self.error_type, pa.ArrowException, OSError) as error:
             raise DataError(f"the query failed: {error}") from error
 

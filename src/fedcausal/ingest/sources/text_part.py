@@ -298,10 +298,10 @@ class TextPart:
             content = column.buffers()[2].to_pybytes()
             if b"\n" not in content and b"\r" not in content:
                 continue
-            for row_index, field in enumerate(column.to_pylist(), start_row_index):
-                text = (field or b"").decode(errors="replace")
+            for index in pc.indices_nonzero(pc.match_substring_regex(column, r"[\r\n]")).to_pylist():
+                text = column[index].as_py().decode(errors="replace")
                 if holds_rows(text, self._layout.delimiter, column_index, batch.num_columns):
-                    raise self._describe_stray_quote(row_index, column_index, text)
+                    raise self._describe_stray_quote(start_row_index + index, column_index, text)
 
     def _describe_stray_quote(self, row_index: int, column_index: int, field: str) -> DataError:
         return DataError(

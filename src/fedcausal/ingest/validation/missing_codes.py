@@ -93,7 +93,10 @@ def check_missing_codes(
     for name, column in (columns | unclipped).items():
         earlier_column = earlier_columns.get(name, column[:0])
         variable, allows_zero = source.dictionary.get_variable(name), name in zero_names
-        describe = partial(_describe_spikes, variable, mappings[name], column, earlier_column, allows_zero)
+        mapping = mappings[name]
+        if name in source.dictionary.time_names:
+            mapping = _allow_censoring_time(mapping, np.r_[column, earlier_column])
+        describe = partial(_describe_spikes, variable, mapping, column, earlier_column, allows_zero)
         if finding := describe() or describe(uses_declared_range=True):
             findings[name] = finding + _DATE_NOTE * (name in source.dictionary.dates)
     exempt_names = zero_names | {derivation.name for derivation in source.dictionary.derivations}
@@ -138,6 +141,18 @@ def _resolve_mapping(source: MappedSource, variable: Variable) -> VariableMappin
     bit_counts = {part.get_stored_bit_count(part.variable_columns[variable.name]) for part in source.parts}
     truncations = (list_truncations(value, bit_count) for value in mapping.valid for bit_count in bit_counts)
     return replace(mapping, valid=tuple(set(mapping.valid).union(*truncations)))
+
+
+def _allow_censoring_time(mapping: VariableMapping, times: Column) -> VariableMapping:
+    """Add to `valid` a time that most records share, unless it is a conventional code.
+
+    A site that follows every patient for 90 days has that heap whatever the horizon is, far above the times
+    of early events.
+    """
+    values, counts = np.unique(times[np.isfinite(times)], return_counts=True)
+    shared_times = _convert_to_site_unit(mapping, values[2 * counts > counts.sum()]).tolist()
+    real_times = (x for x in shared_times if x > 0 and not _CONVENTIONAL_CODE.fullmatch(_format_number(x)))
+    return replace(mapping, valid=(*mapping.valid, *real_times))
 
 
 def _sample_clipped_zeros(

@@ -1,0 +1,14 @@
+# Administrative censoring was refused as a code for missing values
+
+**Found by** an independent test, by a model.
+
+**Symptom.** A site follows every patient for 90 days, events are early, and the horizon is 30 or 1,825 days. The export was refused for the heap at 90. In 248 generated studies that hit 162 of the 194 with such a time.
+None of 30 other kinds of clinical column and 4 kinds of date was refused, nor any of the 19 sites of BRFSS and NHANES.
+
+**Cause.** Only the horizon itself counted as a real heap.
+
+**Fix.** A positive follow-up time that most records share is real, unless it is a conventional code such as 999. The same 248 studies now have no refusal; the rule was written after seeing them.
+
+**Cost.** An unconventional code, such as 5000, in most rows of a follow-up time is read as a time.
+
+**Test.** `tests/ingest/test_censoring_time.py`.
