@@ -3,6 +3,7 @@
 import pytest
 
 from fedcausal.discovery.knowledge.tetrad_format import parse_tetrad_knowledge
+from fedcausal.protocol.settings import SearchSettings, Thresholds, override_settings
 from tests.support.commands import run_command
 
 
@@ -22,3 +23,15 @@ def test_repeated_key_of_knowledge_is_refused(tmp_path):
 def test_name_that_starts_like_a_comment():
     knowledge = parse_tetrad_knowledge("/knowledge\n# A comment\nrequiredirect\n#drugs falls\n#---\n")
     assert knowledge.required == (("#drugs", "falls"),)
+
+
+def test_keyword_for_a_group_of_settings_drops_no_earlier_keyword():
+    settings = override_settings(
+        SearchSettings(),
+        alpha=0.001,
+        required_variables=["age"],
+        thresholds=Thresholds(min_effect=0.01),
+        quorum={"site_fraction": 0.5},
+    )
+    assert settings.thresholds == Thresholds(alpha=0.001, min_effect=0.01)
+    assert (settings.quorum.site_fraction, settings.quorum.required_variables) == (0.5, ("age",))

@@ -99,11 +99,14 @@ def override_settings(settings: SearchSettings, **overrides: object) -> SearchSe
     """Return validated settings. A keyword names a field of `SearchSettings`, `Thresholds` or `Quorum`."""
     try:
         fields = msgspec.to_builtins(settings)
-        for name, value in msgspec.to_builtins(overrides, enc_hook=_convert_array).items():
+        values = msgspec.to_builtins(overrides, enc_hook=_convert_array)
+        # A whole group, such as `thresholds`, must not replace a field of it that another keyword gives.
+        for name in sorted(values, key=lambda name: name not in ("thresholds", "quorum")):
             if name in Quorum.__struct_fields__:
-                fields["quorum"][name] = value
+                fields["quorum"][name] = values[name]
             else:
-                (fields["thresholds"] if name in Thresholds.__struct_fields__ else fields)[name] = value
+                group = fields["thresholds"] if name in Thresholds.__struct_fields__ else fields
+                group[name] = values[name]
         return msgspec.convert(fields, SearchSettings)
     except (msgspec.ValidationError, TypeError) as error:
         raise InputError(f"invalid search settings: {error}") from error
