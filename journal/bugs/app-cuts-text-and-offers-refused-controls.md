@@ -8,6 +8,6 @@ The forms offered a continuous variable under "In each level of", an odds ratio 
 **Cause.** Those cells could not wrap. The pages knew neither the user nor a variable's declared type.
 
 **Fix.** The cells wrap. The app reads the identity once, and the graph's view states each variable's declared type and whether it can define groups, by the rule that refuses the request.
-A scheduled search offers Cancel to every analyst, because its status does not say who set the schedule. The refusal names that person. A node of the drawing still shortens a long name, which its panel shows whole.
+Cancel on a scheduled search [was fixed later](app-offers-cancel-of-scheduled-search.md). A node of the drawing still shortens a long name, which its panel shows whole.
 
 **Test.** `tests/web/test_offered_controls.py`.

@@ -267,6 +267,8 @@ def test_due_schedule_submits_its_search(cluster, create_site):
         )
     )
     assert cluster.wait_for_graph(search_id).settings == schedule.settings
+    author = cluster.nodes["replica-1"].store.state.schedules["nightly"].set_by
+    assert author and api.LIST_SEARCHES.call(cluster.analyst)[0].scheduled_by == author
     api.DELETE_SCHEDULE.call(cluster.analyst, name="nightly")
     assert api.LIST_SCHEDULES.call(cluster.analyst) == {}
 

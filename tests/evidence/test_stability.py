@@ -143,3 +143,18 @@ def test_verdict_is_that_of_a_search_with_the_same_plan():
         assert find_adjacent_pairs(result.graph, result.inspector, omitted) == adjacent
         for entry in entries:
             assert (omitted in entry.critical_sites) == ((entry.test.x, entry.test.y) not in adjacent)
+
+
+def test_explanation_of_a_stable_edge_does_not_say_that_it_needs_a_site():
+    """Without the large site one test is near its threshold, and the search still finds the edge."""
+    generator = np.random.default_rng(7)
+    slopes = np.arange(0.1, 0.4, 0.02)
+    sizes = {"large": 150_000, "small": 10_000}
+    result = run_search({name: generate_pairs(generator, size, slopes) for name, size in sizes.items()})
+    explainer = PairExplainer(result.graph, result.inspector)
+    stable_keys = [entry.test for entry in assess_edges(result.graph, result.inspector) if entry.is_stable]
+    explanations = [explainer.explain_pair(key.x, key.y) for key in stable_keys]
+    assert any(explanation.stability.critical_sites for explanation in explanations)
+    for explanation in explanations:
+        assert "may need" not in " ".join(explanation.stability_sentences)
+        assert "do not tell whether the edge needs a site" in explanation.stability_sentences[-1]

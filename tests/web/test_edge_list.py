@@ -31,7 +31,7 @@ def test_only_an_edge_that_needs_a_site_is_labelled_so(browser, tmp_path):
         page.get_by_label("Order").select_option("By name")
         cells = page.locator("tbody tr td:last-child")
         expect(cells.nth(2)).to_have_text("tests hold; search not repeated")
-        expect(cells.nth(1)).to_have_text(re.compile(r"^may need a (lost|$)"))
+        expect(cells.nth(1)).to_have_text(re.compile(r"^a test rests on a (lost|$)"))
         expect(cells.nth(0)).to_have_text("")
 
 

@@ -1,5 +1,6 @@
 """The app shows long names and an event's totals whole, and offers no control that would be refused."""
 
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -117,3 +118,24 @@ def test_another_analyst_is_not_offered_to_cancel_a_search(tmp_path):
         finally:
             for site in app.cluster.sites.values():
                 site.resume()
+
+
+def test_only_its_author_is_offered_to_cancel_a_scheduled_search(app):
+    """A schedule is due only on a full minute, so the list of searches is supplied."""
+    published = app.client.list_searches()[0]
+    searches = [
+        msgspec.structs.replace(
+            published,
+            search_id=f"of-{name}",
+            state="paused",
+            submitted_by="schedule:nightly",
+            scheduled_by=name,
+        )
+        for name in ("author", "colleague")
+    ]
+    app.page.route("**/v1/searches?*", lambda route: route.fulfill(json=msgspec.to_builtins(searches)))
+    invite_and_sign_in(app, "author", "analyst")
+    app.open_tab("searches")
+    expect(app.find_search_row("of-author").get_by_role("button", name="Cancel")).to_be_visible()
+    assert app.find_search_row("of-colleague").count() == 1
+    assert app.page.get_by_role("button", name="Cancel").count() == 1

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Generic, Literal, TypeVar
 from urllib.parse import quote
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from fedcausal.api.site_messages import LedgerPage
 from fedcausal.protocol.dictionary import Dictionary
@@ -102,6 +102,8 @@ class SearchStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_official: bool = False
     # An identity, or "schedule:NAME".
     cancelled_by: str = ""
+    # For a scheduled search: the identity that had set the schedule, and may cancel the search.
+    scheduled_by: str | UnsetType = UNSET
 
 
 class OfficialSettings(msgspec.Struct, frozen=True):

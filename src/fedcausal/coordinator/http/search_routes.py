@@ -48,6 +48,7 @@ def _describe_search(state: State, search: SearchRecord) -> api.SearchStatus:
         is_sealed=is_sealed,
         replaces_official=search.replaces_official,
         is_official=search is next(state.iterate_official_searches(), None),
+        scheduled_by=search.scheduled_by or msgspec.UNSET,
     )
 
 

@@ -47,7 +47,7 @@ class EdgeStability(msgspec.Struct, frozen=True):
     search_critical_sites: tuple[str, ...] = ()
     # The number of sites that the search was repeated without.
     repeat_count: int = 0
-    # False if only the edge's own tests were checked. They can show that it is unstable, but not the reverse.
+    # False if only the edge's own tests were checked. They do not tell whether it needs a site.
     is_complete: bool = False
 
     @property
@@ -208,7 +208,7 @@ def describe_stability(stability: EdgeStability) -> list[str]:
     elif stability.critical_sites:
         sentences.append(
             f"Without {_name_any_site(stability.critical_sites)}, one of the edge's tests is under or "
-            "near its threshold, so the edge may need that site."
+            "near its threshold. A search often finds such an edge through other tests."
         )
     else:
         bound = math.floor(1000 * (stability.lowest_bound_without_site or 0)) / 1000
@@ -225,8 +225,8 @@ def describe_stability(stability: EdgeStability) -> list[str]:
     )
     if not stability.is_complete:
         sentences.append(
-            "This covers only the edge's own tests, so the edge may need a site that is not named here. "
-            "`fedcausal graph stability` also repeats the search without each site, unless one withholds "
+            "This covers only the edge's own tests, which do not tell whether the edge needs a site. "
+            "`fedcausal graph stability` decides that by a search without each site, unless one withholds "
             "its evidence."
         )
     return sentences

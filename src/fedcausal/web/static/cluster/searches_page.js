@@ -143,10 +143,9 @@ export class SearchesPage {
     this.refresh();
   }
 
-  /** The list does not say who set a schedule, so any analyst is offered its searches. */
-  mayCancel({ submitted_by: submitter }) {
+  mayCancel(search) {
     const { name, role } = this.identity ?? {};
-    return role === "admin" || (role === "analyst" && (submitter === name || submitter.startsWith("schedule:")));
+    return role === "admin" || (role === "analyst" && name === (search.scheduled_by ?? search.submitted_by));
   }
 
   createAction(search) {

@@ -25,7 +25,7 @@ export function createStabilityBadges(stability) {
   if (!stability) return "";
   const badges = [];
   if (stability.critical_sites.length) {
-    badges.push(createBadge(stability.is_complete ? "needs" : "may need", "paused"), " ", createNameList(stability.critical_sites), " ");
+    badges.push(createBadge(stability.is_complete ? "needs" : "a test rests on", "paused"), " ", createNameList(stability.critical_sites), " ");
   }
   if (stability.threshold_verdicts.some(({ verdict }) => verdict !== "dependent")) {
     badges.push(createBadge("lost at stricter thresholds", "paused"));
