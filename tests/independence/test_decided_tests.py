@@ -6,6 +6,8 @@ from fedcausal.independence.decided_tests import DecidedTests
 from fedcausal.independence.records import RECORD_DTYPE
 from fedcausal.independence.segments import decode_segment, encode_segment
 from fedcausal.numerics.key_index import hash_keys
+from fedcausal.protocol import graph_document, test_keys
+from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.errors import InputError
 from fedcausal.protocol.tester import Method, TestBatch
 
@@ -85,6 +87,13 @@ def test_each_half_of_the_hash_separates_a_million_similar_keys():
     x, y, z = (axis.ravel().astype(np.int16) for axis in np.indices((100, 100, 100)))
     hashes = hash_keys(TestBatch(x, y + 100, z[:, None] + 200, np.empty((len(x), 0), np.int16)))
     assert len(np.unique(hashes[:, 0])) == len(np.unique(hashes[:, 1])) == len(x)
+
+
+def test_regressions_of_many_plans_have_distinct_keys():
+    dictionary = Dictionary((Variable("x", "continuous"), Variable("y", "continuous")))
+    keys = [graph_document.TestKey("x", "y", (), (), "family", index) for index in range(0, 1 << 15, 4096)]
+    hashes = hash_keys(test_keys.build_batch(keys, dictionary, Method.FAMILY))
+    assert len(np.unique(hashes[:, 0])) == len(keys)
 
 
 def test_damaged_segment_is_decoded_or_refused_with_input_error():

@@ -16,8 +16,8 @@ METHOD_NAMES: tuple[MethodName, ...] = get_args(MethodName)
 
 # Bounds the time of one test. A search stays within it.
 MAX_GIVEN_COUNT = 200
-# Of all rounds of a plan together.
-MAX_REGRESSION_COUNT = 8192
+# Of all rounds of a roster's plans together. A key stores the index of its regression in 16 bits.
+MAX_REGRESSION_COUNT = 1 << 15
 
 
 def build_batch(keys: Sequence[TestKey], dictionary: Dictionary, method: Method = Method.MOMENT) -> TestBatch:

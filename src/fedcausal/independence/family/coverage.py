@@ -10,11 +10,10 @@ from fedcausal.independence.family.design import Regression
 from fedcausal.independence.family.verdicts import TestKey
 from fedcausal.independence.moment.summary import Summary
 from fedcausal.independence.records import Records
+from fedcausal.protocol.test_keys import MAX_REGRESSION_COUNT
 
 # A test is partial unless it exceeds these shares of the sites, and of the records, that it could have.
 _SITE_SHARE, _RECORD_SHARE = 0.5, 0.4
-# A test key stores the index of its regression in 16 bits. Later regressions serve only as substitutes.
-_MAX_REGRESSION_COUNT = 1 << 15
 
 
 class Coverage:
@@ -37,7 +36,8 @@ class Coverage:
         # The regressions that some stratum with their visible variables is absent from.
         self._incomplete_indices: set[int] = set()
         items = [(item, regression) for item in rounds for regression in item.design.regressions]
-        for index, (item, regression) in enumerate(items[:_MAX_REGRESSION_COUNT]):
+        # Later regressions serve only as substitutes.
+        for index, (item, regression) in enumerate(items[:MAX_REGRESSION_COUNT]):
             if converted := regression.convert_indices(positions):
                 is_answered = item.is_answered
                 for variable in (
