@@ -71,3 +71,26 @@ def test_search_ends_if_the_only_holder_of_the_new_variable_fails(cluster, sites
     script_plan_work(sites[0], "site_error")
     approve_dictionary(sites[:4])
     assert len(cluster.wait_for_graph(cluster.submit_search()).sites) == 5
+
+
+def test_site_that_joins_under_the_proposal_is_not_in_the_earlier_quorum(
+    cluster, create_site, sites, first_roster
+):
+    start_sites(joiners := [create_site(create_table(index)) for index in range(2)])
+    search_id = cluster.submit_search()
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    status = cluster.get_status(search_id)
+    reasons = {site.name: site.reason for site in status.excluded_sites}
+    assert len(status.sites) == 5 and [reasons[site.name] for site in joiners] == ["not_approved"] * 2
+
+
+def test_site_of_the_official_graph_counts_without_its_earlier_approval(cluster, sites, first_roster):
+    for site in sites[:2]:
+        site.dictionary_digests.clear()
+    approve_dictionary(sites[:2])
+    assert "3 of 5 sites" in cluster.wait_for_state(cluster.submit_search(), "paused").pause_reason
+
+
+def test_stored_only_graph_notes_the_proposal(cluster, sites, first_roster):
+    graph = cluster.wait_for_graph(cluster.submit_search(kind="stored_only"))
+    assert any("has a newer dictionary" in note for note in graph.notes)

@@ -344,6 +344,20 @@ def test_correction_of_a_retracted_export_gets_a_new_plan(consortium):
     assert roster.list_outside_contributors() == ["a"]
 
 
+@pytest.mark.parametrize("is_retracted", [False, True])
+@pytest.mark.parametrize("refreshed_name", ["a", "b"])
+def test_retracted_addition_renews_the_plan_beside_a_previous_export(is_retracted, refreshed_name):
+    site = (consortium := FakeConsortium()).sites["a"].refresh(date(2027, 1, 21))
+    export = site.exports[0]
+    addition = Cohort("addition", DICTIONARY.names, NoisePlan())
+    site.exports[0] = msgspec.structs.replace(export, cohorts=(*export.cohorts, addition))
+    plan = consortium.collect_roster().plan
+    if is_retracted:
+        site.exports[0] = export
+    consortium.refresh_sites(refreshed_name, date(2027, 4, 20))
+    assert (consortium.collect_roster().plan != plan) == is_retracted
+
+
 def test_correction_gets_a_new_plan_while_refreshed_exports_wait_for_the_others(consortium):
     first, charges = consortium.collect_roster(), consortium.list_charges("bcde")
     consortium.sites["a"].exports.clear()

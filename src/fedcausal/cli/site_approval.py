@@ -303,7 +303,10 @@ def _select_variables(
 ) -> tuple[str, ...]:
     from fedcausal.site.lifecycle.enrolment import list_frozen_variables
 
-    known_names = {name for item in config.list_snapshots() for name in item.dictionary.names}
+    # An export can serve an earlier dictionary with a variable that the newest one has dropped.
+    exports = filter(None, (config.export, config.previous_export))
+    released_names = {name for export in exports for name in export.variable_names}
+    known_names = released_names.union(*(item.dictionary.names for item in config.list_snapshots()))
     if not known_names:
         # The records are retracted, and the approval can only be restricted.
         known_names.update(approval.variable_names, study.dictionary.names if study else ())
@@ -312,7 +315,7 @@ def _select_variables(
             raise InputError("the conflicting approvals share no variable; pass --variables")
         names = known_names.intersection(approval.variable_names)
     elif variables == ["all"]:
-        names = set(list_frozen_variables(directory))
+        names = released_names.intersection(approval.variable_names).union(list_frozen_variables(directory))
     else:
         names = set(split_names(",".join(variables)))
     excluded_names = set(split_names(",".join(exclude)))

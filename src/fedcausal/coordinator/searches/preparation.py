@@ -65,7 +65,10 @@ class Preparation:
     async def prepare_roster(self, pause_search: PauseSearch) -> Assessment:
         """Return all the sites that can take part, under a complete plan. Pause until they are a quorum."""
         if self._status.settings.kind == "stored_only":
-            return await assess_stored_sites(self._store, self.enrolment, await self._list_dictionaries())
+            dictionaries = await self._list_dictionaries()
+            assessment = await assess_stored_sites(self._store, self.enrolment, dictionaries)
+            is_newest = assessment.roster.dictionary == dictionaries[0]
+            return assessment if is_newest else self._mark_waiting_dictionary(assessment)
         self.enrolment.reset_timeouts()
         resume_at = None
         while True:
@@ -118,15 +121,18 @@ class Preparation:
             lambda excluded: bool(in_service) and self._quorum.has_too_few_sites(excluded, settings),
         )
         if in_service and await self._lacks_official_quorum(assessment):
-            assessment = await self.enrolment.assess_sites(in_service[0])
-            if self._store.state.is_upgraded:
-                waiting = {
-                    name: structs.replace(item, has_waiting_dictionary=True)
-                    for name, item in assessment.waiting.items()
-                }
-                assessment = replace(assessment, waiting=waiting)
+            assessment = self._mark_waiting_dictionary(await self.enrolment.assess_sites(in_service[0]))
         self.enrolment.finish_check(bool(assessment.pending))
         return assessment
+
+    def _mark_waiting_dictionary(self, assessment: Assessment) -> Assessment:
+        if not self._store.state.is_upgraded:
+            return assessment
+        waiting = {
+            name: structs.replace(item, has_waiting_dictionary=True)
+            for name, item in assessment.waiting.items()
+        }
+        return replace(assessment, waiting=waiting)
 
     def _may_preempt_official_search(self, assessment: Assessment) -> bool:
         """Return whether an official search may still be waiting for a site that timed out in this one.

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from fedcausal.api.site_messages import Offer
+from fedcausal.api.site_messages import Offer, compute_dictionary_digest
 from fedcausal.coordinator.searches.quorum import (
     SiteShare,
     count_required_sites,
@@ -17,6 +17,7 @@ from fedcausal.coordinator.searches.quorum import (
 from fedcausal.coordinator.searches.site_history import SiteHistory
 from fedcausal.coordinator.state.site_records import OfferState
 from fedcausal.coordinator.state.store import Store
+from fedcausal.protocol.dictionary import Dictionary
 from fedcausal.protocol.roster import Cohort, ExcludedSite, Roster, RosterSite
 from fedcausal.protocol.settings import SearchSettings
 
@@ -47,8 +48,13 @@ class QuorumCheck:
         shares = {
             name: share
             for name, offer in offers.items()
+            if name in current_sites or not await self._has_joined_after(name, dictionary)
             if (share := await self._measure_share(name, offer, current_sites.get(name)))
         }
+        for name in shares.keys() - current_sites.keys():
+            if self._history.population_name and shares[name].record_count is None:
+                count = await self._estimate_population_count(name, sites)
+                shares[name] = SiteShare(count, shares[name].variable_names)
         constant_names = dictionary.population.constant_names if dictionary.population else ()
         variable_names = set(dictionary.names).difference(constant_names)
         submitted = {
@@ -112,6 +118,35 @@ class QuorumCheck:
             lost_names -= names
             exclusions.append(replace(exclusion, lost_variables=tuple(sorted(names))) if names else exclusion)
         return exclusions
+
+    async def _has_joined_after(self, name: str, dictionary: Dictionary) -> bool:
+        """Return whether the site is new, and has approved the proposed dictionary but not `dictionary`.
+
+        No command approves an earlier dictionary, so that one's quorum cannot wait for the site.
+        """
+        if (offer_state := self._store.state.sites[name].offer) is None:
+            return False
+        offer = await self._store.read_offer(offer_state.digest)
+        return (
+            bool(offer.dictionary_digests)
+            and compute_dictionary_digest(dictionary) not in offer.dictionary_digests
+            and await self._store.has_approved(offer, self._store.state.dictionary_digest)
+            and not any(name in item.status.sites for item in self._store.state.iterate_official_searches())
+        )
+
+    async def _estimate_population_count(self, name: str, available: Sequence[RosterSite]) -> int | None:
+        """Assume that the population has the same share of the site's offered records as of `available`."""
+        offers = {
+            key: await self._store.read_offer(offer_state.digest)
+            for key in (name, *(site.name for site in available))
+            if (offer_state := self._store.state.sites[key].offer)
+        }
+        offer = offers.pop(name, None)
+        total_count = sum(item.noisy_record_count for item in offers.values())
+        if not (offer and total_count and offer.select_population(self._history.population_name).cohorts):
+            return None
+        population_count = sum(site.noisy_record_count for site in available)
+        return offer.noisy_record_count * population_count // total_count or None
 
     async def _read_official_shares(self) -> dict[str, SiteShare]:
         """These stand in for an empty roster as submitted, of which any one site would be a quorum."""

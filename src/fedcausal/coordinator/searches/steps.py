@@ -292,10 +292,24 @@ class _Collection:
         return renewed_count >= _MIN_RENEWAL_SHARE * sum(counts.values())
 
     def _has_retracted_source(self) -> bool:
-        return any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids)
+        rounds = self._current_plan.rounds if self._current_plan else ()
+        return any(self._is_retracted(name, cohort_id) for name, cohort_id in self._source_ids) or any(
+            self._has_retracted_addition(source) for item in rounds for source in item.sources
+        )
+
+    def _has_retracted_addition(self, source: RosterSite) -> bool:
+        """Return whether the export of `source` is still offered, without an addition that has answered."""
+        first, *additions = source.cohorts
+        if not additions or (site := self._sites.get(source.name)) is None:
+            return False
+        charged_ids = {
+            item.cohort_id for item in additions if (item.cohort_id, PLAN_ROUNDS[0]) in site.charged_query_ids
+        }
+        offered = ({cohort.cohort_id for cohort in export.cohorts} for export in site.offer.exports)
+        return any(first.cohort_id in cohort_ids and not charged_ids <= cohort_ids for cohort_ids in offered)
 
     def _is_retracted(self, name: str, cohort_id: str) -> bool:
-        """A refresh leaves a previous export in the offer, and a retraction leaves none.
+        """A refresh leaves a previous export in the offer, and a full export's retraction leaves none.
 
         Nor does a refresh before the cohort's first answer to a plan, which must not interrupt that plan.
         """

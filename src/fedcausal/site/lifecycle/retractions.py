@@ -82,8 +82,11 @@ def _remove_entries(config: SiteConfig, entries: Iterable[CohortEntry]) -> SiteC
         config = config.replace_waiting_snapshot(None if 0 in indices else replace(waiting, cohorts=kept))
     if (export := config.export) and (indices := list_indices(export.snapshot)):
         export = replace(export, retracted_indices=tuple(sorted({*export.retracted_indices, *indices})))
+        config = replace(config, export=None if 0 in indices else export)
         # The previous export does not return to service: it has records that were corrected or deleted.
-        config = replace(config, export=None if 0 in indices else export, previous_export=None)
+        # One of a release before 0.11.0 lists no entries, so it may have the retracted addition.
+        if 0 in indices or not (config.previous_export and config.previous_export.snapshot.cohorts):
+            config = replace(config, previous_export=None)
     if config.previous_export and list_indices(config.previous_export.snapshot):
         config = replace(config, previous_export=None)
     return config

@@ -64,8 +64,11 @@ def _approve_study(config: SiteConfig, command: commands.Approve) -> SiteConfig:
     # After a retraction, the steward can still restrict the earlier approval, such as its evidence.
     if not (snapshots or (config.approval and names.issubset(config.approval.variable_names))):
         raise InputError("the site has no snapshot to approve; run `fedcausal site snapshot` first")
-    # An export in service can have a variable that the newest dictionary has dropped.
-    dictionaries = {name: item.dictionary for item in snapshots for name in item.dictionary.names}
+    # The previous export, or that in service, can have a variable that the newest dictionary has dropped.
+    previous = [config.previous_export.snapshot] if config.previous_export else []
+    dictionaries = {
+        name: item.dictionary for item in (*previous, *snapshots) for name in item.dictionary.names
+    }
     variables = [item for item in config.approved_variables if item.name in names and not snapshots]
     follow_ups: list[FollowUp | None] = [
         item for item in config.approved_follow_ups if item.name in names and not snapshots
