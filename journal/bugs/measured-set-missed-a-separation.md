@@ -35,12 +35,13 @@ In 586 other studies they fell from 20,999 to 20,984, with 1 and 0 false ones. I
 
 | Study | 0.11.0 | Share 0.75 | Fix |
 |---|---|---|---|
-| Seed 2, draws with a violation of P7 | 18 of 300 | 3 of 120 | 0 of 900 |
-| Seed 6 | | | 0 of 200 |
+| Seed 2, draws with a violation of P7 | 18 of 300 | 3 of 120 | 0 of 1,020 |
+| Seed 6 | | | 0 of 320 |
 
 Release 0.11.0 thus had the bug too. Its seeded noise did not show it.
+With the test's own noise, the 250 likeliest of 1,701 choices of sources had the false edge 10 times, 9 of them above the checker's limit. With the fix, the likeliest 900 have none.
 
-**Cost**, on seeds that the options did not use. No study had a false `adjacent` edge.
+**Cost**, on seeds that the options did not use. Only the last row had false `adjacent` edges: 3 and 4. The further one came with another plan, and `check_site_differences.py` does not score it.
 
 | Studies | Clear edges `adjacent`, before and after |
 |---|---|
@@ -48,8 +49,9 @@ Release 0.11.0 thus had the bug too. Its seeded noise did not show it.
 | 90 dense, 12 variables, 5 differing sites | 74.28% and 74.23% |
 | 10 development clinical, 40 variables | 65.98% and 65.80% |
 | 10 held-out clinical, 40 variables | 80.77% and 80.77% |
+| `check_site_differences.py`, seeds 501 to 512 | 93.42% and 93.22% |
 
-**Still wrong.** One of 4,500 searches of seed 2, without the largest site, had the false edge `condition_3` - `lab_6` with an `effect_lower` under 0.02. The test of its true set had a nonlinear effect of 0.049, with a lack of fit of 0.038.
+**Still wrong.** One of 4,260 searches of seed 2, without the largest site, had the false edge `condition_3` - `lab_6` with an `effect_lower` under 0.02. The test of its true set had a nonlinear effect of 0.049, with a lack of fit of 0.038.
 Two draws give opposite claims (P9) in about 1 of 1,000 searches of all variables, and in up to 1 of 100 that omit 4 variables.
 
 **Test.** `tests/accuracy/test_mispredicted_sets.py`.
