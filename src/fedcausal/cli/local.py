@@ -304,6 +304,10 @@ def _run_study(
         from fedcausal.simulation.local_cluster import create_local_cluster
         from fedcausal.simulation.local_search import LocalSearch
 
+        if settings.kind == "stored_only":
+            raise InputError(
+                "--stored-only needs a cluster's stored answers, and a local run starts with none"
+            )
         study, settings = _open_study(study_directory, settings, where)
         for request in effect_requests:
             check_variables(request.list_questions()[0].names, study.dictionary.names)

@@ -284,5 +284,5 @@ def _describe_difference(before: Sequence[str], after: Sequence[str]) -> str:
 
 
 def _describe_setting_change(name: str, before: object, after: object) -> str:
-    before, after = ("unlimited" if value is None else value for value in (before, after))
+    before, after = ("its default" if value is None else value for value in (before, after))
     return f"The setting {name} changed from {before} to {after}."

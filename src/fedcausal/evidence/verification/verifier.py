@@ -338,7 +338,7 @@ class _Verifier:
         )
         summary = (
             f"{len(site_names)} sites{excluded}; {self._settings.algorithm} with alpha {thresholds.alpha:g}, "
-            f"minimum effect {thresholds.min_effect:g} and depth {'unlimited' if depth is None else depth}"
+            f"minimum effect {thresholds.min_effect:g} and depth {'default' if depth is None else depth}"
         )
         return build_check("roster and settings", summary, problems)
 
