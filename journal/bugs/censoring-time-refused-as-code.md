@@ -8,7 +8,9 @@ None of 30 other kinds of clinical column and 4 kinds of date was refused, nor a
 **Cause.** Only the horizon itself counted as a real heap.
 
 **Fix.** A positive follow-up time that most records share is real, unless it is a conventional code such as 999. The same 248 studies now have no refusal; the rule was written after seeing them.
+A second independent test found that a calendar period was still refused, because it gives 365 and 366 days, or 89 to 92. So the frequent times within 4% of the median count together.
+Two distant censoring times, or one that under half of the records have, still need `valid`.
 
-**Cost.** An unconventional code, such as 5000, in most rows of a follow-up time is read as a time.
+**Cost.** An unconventional code, such as 5000 or 32767, in most rows of a follow-up time is read as a time.
 
 **Test.** `tests/ingest/test_censoring_time.py`.

@@ -37,7 +37,15 @@ def test_administrative_censoring_is_accepted(tmp_path, horizon, censoring_time,
 
 
 @pytest.mark.parametrize(
-    ("shares_by_time", "code"), [({9999: 0.9}, 9999), ({5000: 0.1}, 5000), ({365: 0.8, 9999: 0.05}, 9999)]
+    "shares_by_time", [{365: 0.45, 366: 0.45}, {365: 0.7, 366: 0.2}, {89: 0.1, 90: 0.1, 91: 0.2, 92: 0.5}]
+)
+def test_censoring_after_a_calendar_period_is_accepted(tmp_path, shares_by_time):
+    assert check_times(tmp_path, 30, shares_by_time) == ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    ("shares_by_time", "code"),
+    [({9999: 0.9}, 9999), ({5000: 0.1}, 5000), ({365: 0.8, 9999: 0.05}, 9999), ({1000: 0.8, 999: 0.1}, 999)],
 )
 def test_code_in_a_follow_up_time_is_refused(tmp_path, shares_by_time, code):
     with pytest.raises(DataError, match=f"'days' has {code} in"):

@@ -45,14 +45,18 @@ _COUNT_EXPRESSIONS = {
 }
 _TIME_TEXT = "UPPER(TRIM(REPLACE(CAST(r.measurement_time AS TEXT), '.', '')))"
 _TIME_HOUR = f"CAST(SPLIT_PART({_TIME_TEXT}, ':', 1) AS INT)"
+_TIME_NUMBER = "TRIM(CAST(r.measurement_time AS TEXT))"
+_TIME_DIGITS = f"SPLIT_PART({_TIME_NUMBER}, '.', 1)"
 # The column is text, and can hold anything. 18:05, 6:05 PM, 1805 and 180500 give the same sortable digits.
+# A time that was stored as a number has lost its leading zero, and may end in .0.
 _MEASUREMENT_TIME = f"""CASE
   WHEN REGEXP_LIKE({_TIME_TEXT}, '^[0-9][0-9]?:[0-9][0-9]') THEN
     LPAD(CAST(CASE WHEN {_TIME_TEXT} LIKE '%AM' THEN {_TIME_HOUR} % 12
       WHEN {_TIME_TEXT} LIKE '%PM' THEN {_TIME_HOUR} % 12 + 12 ELSE {_TIME_HOUR} END AS TEXT), 2, '0')
     || SUBSTRING(SPLIT_PART({_TIME_TEXT}, ':', 2), 1, 2)
     || RPAD(RTRIM(SPLIT_PART({_TIME_TEXT}, ':', 3), 'APM '), 9, '0')
-  WHEN REGEXP_LIKE({_TIME_TEXT}, '^[0-2][0-9][0-5][0-9]([0-5][0-9])?$') THEN RPAD({_TIME_TEXT}, 13, '0')
+  WHEN REGEXP_LIKE({_TIME_NUMBER}, '^[0-2]?[0-9][0-5][0-9]([0-5][0-9])?([.]0+)?$') THEN
+    RPAD(LPAD({_TIME_DIGITS}, CASE WHEN LENGTH({_TIME_DIGITS}) > 4 THEN 6 ELSE 4 END, '0'), 13, '0')
   END"""
 _CONCEPT_SETS = """
 SELECT variable_index, concept_id FROM (

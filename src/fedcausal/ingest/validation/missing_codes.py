@@ -61,6 +61,8 @@ _MIN_CLIPPED_HEAP_RATIO = 3
 _MAX_CLIPPED_TAIL_FACTOR = 5
 # This many distinct declared values are a scale of their own.
 _MIN_DECLARED_SCALE_VALUE_COUNT = 3
+# Relative. Three calendar months have 89 to 92 days, and a year 365 or 366.
+_CENSORING_TIME_TOLERANCE = 0.04
 _MAX_REPORTED_VARIABLE_COUNT = 20
 _DATE_NOTE = ", in days since 1970-01-01; `missing` takes the date, and `valid` that number"
 
@@ -144,13 +146,19 @@ def _resolve_mapping(source: MappedSource, variable: Variable) -> VariableMappin
 
 
 def _allow_censoring_time(mapping: VariableMapping, times: Column) -> VariableMapping:
-    """Add to `valid` a time that most records share, unless it is a conventional code.
+    """Add to `valid` the nearly equal times that most records share, except for a conventional code.
 
     A site that follows every patient for 90 days has that heap whatever the horizon is, far above the times
     of early events.
     """
-    values, counts = np.unique(times[np.isfinite(times)], return_counts=True)
-    shared_times = _convert_to_site_unit(mapping, values[2 * counts > counts.sum()]).tolist()
+    if not len(times := times[np.isfinite(times)]):
+        return mapping
+    values, counts = np.unique(times, return_counts=True)
+    is_shared = np.isclose(values, np.median(times), _CENSORING_TIME_TOLERANCE, 0)
+    is_shared &= counts >= _MIN_ROW_SHARE * len(times)
+    if 2 * counts[is_shared].sum() <= len(times):
+        return mapping
+    shared_times = _convert_to_site_unit(mapping, values[is_shared]).tolist()
     real_times = (x for x in shared_times if x > 0 and not _CONVENTIONAL_CODE.fullmatch(_format_number(x)))
     return replace(mapping, valid=(*mapping.valid, *real_times))
 
