@@ -13,5 +13,6 @@ A removal first commits a command with its audit entry, like an addition.
 Two options were not built. Copying from a replica for some seconds after its removal would trust a key that may have leaked. Pushing the blocks at a stop needs a new endpoint, and does not cover a removal.
 
 **Cost.** A stop waits for the peers' next two polls, which takes about a second and at most 5 s. The outcome of a removal is `applied`, not `served`. A replica that is removed while it is crashed or cut off still takes its uncopied entries with it.
+So does one during the upgrade from 0.11.0, if it or the leader has no handover yet: the trail lacked 2 of 115 and 10 of 95 reads.
 
 **Test.** `tests/coordinator/test_audit_handover.py`, and `test_stopped_replica_leaves_its_last_reads_to_its_peers` in `tests/system/test_audit_trail.py`.

@@ -4,7 +4,9 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.audit import copying, trail
-from fedcausal.protocol.errors import UnavailableError
+from fedcausal.coordinator.http import admin_routes
+from fedcausal.protocol.errors import InputError, UnavailableError
+from fedcausal.replication import membership
 from testbed.coordinator_cluster import TIMEOUT, Cluster, wait_until
 from testbed.scripted_site import DICTIONARY
 from tests.coordinator.test_audit import run_audit, send_request
@@ -61,3 +63,17 @@ def test_forwarded_read_has_one_record(cluster):
     wait_until(lambda: send_request(cluster, "GET", "/v1/webhook", token, url).status_code == 404)
     records = list_records(cluster, "/v1/webhook")
     assert [item["replica_id"] for item in records if item["status"] == 404] == [follower_id]
+
+
+def test_removal_that_is_refused_after_its_handover_is_not_audited_as_applied(cluster, monkeypatch):
+    def refuse_change(*_):
+        raise InputError("the members would have no quorum")
+
+    async def lose_quorum(*_):
+        monkeypatch.setattr(membership, "_check_quorum", refuse_change)
+
+    monkeypatch.setattr(admin_routes, "copy_final_blocks", lose_quorum)
+    with pytest.raises(InputError, match="no quorum"):
+        api.REMOVE_MEMBER.call(cluster.admin, replica_id=find_follower_id(cluster))
+    outcomes = {item["outcome"] for item in list_records(cluster, "/v1/cluster/members")}
+    assert outcomes - {"failed"} == {"refused"}

@@ -9,6 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 import httpx
+from msgspec.structs import replace
 
 from fedcausal.api.bundle_signing import add_plain_endorsement, create_bundle_key
 from fedcausal.coordinator.api_load import ApiLoad
@@ -24,7 +25,7 @@ from fedcausal.coordinator.services import Services
 from fedcausal.coordinator.setup import read_replica_settings
 from fedcausal.coordinator.sites.storage_quota import StorageQuota, compute_quota
 from fedcausal.coordinator.sites.write_pacing import WritePacer
-from fedcausal.coordinator.state.commands.signatures import RecordBundleKey
+from fedcausal.coordinator.state.commands.signatures import FIRST_ROTATING_FORMAT_VERSION, RecordBundleKey
 from fedcausal.coordinator.state.store import ChangeSignal, Store
 from fedcausal.coordinator.storage.bundle_files import BundleFiles
 from fedcausal.coordinator.web_listener import WebListener
@@ -168,6 +169,9 @@ class Node:
         if self._leader and not self._has_current_bundle_key():
             revocations = self._build_revocations()
             key = create_bundle_key(self.authority_pem, self._key_pair, revocations)
+            if not state.is_upgraded:
+                # An earlier release would drop this field. It is added after the upgrade.
+                key = replace(key, plain_endorsement=None)
             await self._leader.writer.commit(RecordBundleKey(key))
             logger.info("bundle key rotated", extra={"removed_replicas": revocations.replica_ids})
         elif (
@@ -176,7 +180,7 @@ class Node:
             and state.bundle_key
             and state.bundle_key.lacks_plain_endorsement
         ):
-            # An earlier release rotated this key.
+            # This key was rotated before the upgrade.
             key = add_plain_endorsement(state.bundle_key, self._key_pair)
             await self._leader.writer.commit(RecordBundleKey(key))
 
@@ -187,9 +191,10 @@ class Node:
             raise UnavailableError("the bundle key has not been replaced since the last removal or restore")
 
     def _has_current_bundle_key(self) -> bool:
-        """Before format 7, no key can be replaced."""
         state = self.store.state
-        return state.format_version < 7 or state.get_revocations().includes_all(self._build_revocations())
+        if state.format_version < FIRST_ROTATING_FORMAT_VERSION:
+            return True
+        return state.get_revocations().includes_all(self._build_revocations())
 
     def _build_revocations(self) -> Revocations:
         return Revocations(self.certificates.generation, self.store.log.get_status().removed_members)

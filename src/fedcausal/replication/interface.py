@@ -17,6 +17,8 @@ MAX_PAYLOAD_BYTES = 1 << 20
 MAX_SEGMENT_BYTES = 256 << 20
 MAX_SEGMENTS_PER_ENTRY = 4096
 
+MembershipStep = Callable[[], Awaitable[None]]
+
 
 class NotLeaderError(UnavailableError):
     """This replica does not lead the given term. The entry was not appended and never will be."""
@@ -208,11 +210,11 @@ class ReplicatedLog(Protocol):
         """Return the peer's last report of its backlog."""
 
     async def add_member(
-        self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+        self, replica_id: str, address: str, before_proposal: Sequence[MembershipStep] = ()
     ) -> None:
         """On the leader, add a running replica that has an empty data directory. Ids are never reused.
 
-        `before_proposal` runs once the change has passed its checks.
+        The steps of `before_proposal` run in turn, each only while the change passes its checks.
         """
 
     async def replace_member(
@@ -220,13 +222,11 @@ class ReplicatedLog(Protocol):
         removed_id: str,
         replica_id: str,
         address: str,
-        before_proposal: Callable[[], Awaitable[None]] | None = None,
+        before_proposal: Sequence[MembershipStep] = (),
     ) -> None:
         """On the leader, remove a member and add another in one step."""
 
-    async def remove_member(
-        self, replica_id: str, before_proposal: Callable[[], Awaitable[None]] | None = None
-    ) -> None:
+    async def remove_member(self, replica_id: str, before_proposal: Sequence[MembershipStep] = ()) -> None:
         """On the leader, remove a member. Its certificate is refused from then on."""
 
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:

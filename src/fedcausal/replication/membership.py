@@ -2,11 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Sequence
 
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.replication.driver import Driver
-from fedcausal.replication.interface import NotLeaderError
+from fedcausal.replication.interface import MembershipStep, NotLeaderError
 from fedcausal.replication.quorum import is_quorum
 from fedcausal.replication.records import Membership, Standing
 from fedcausal.replication.transport import parse_address
@@ -100,7 +100,7 @@ async def change_membership(
     driver: Driver,
     removed_id: str | None,
     addition: tuple[str, str] | None,
-    before_proposal: Callable[[], Awaitable[None]] | None = None,
+    before_proposal: Sequence[MembershipStep] = (),
 ) -> None:
     def check_change() -> Membership | None:
         current = _get_current_membership(driver)
@@ -115,9 +115,9 @@ async def change_membership(
     _build_membership(current, removed_id, addition)
     if addition is not None and addition[0] not in current.addresses:
         await _contact_replica(driver, *addition)
-    if before_proposal:
+    for run_step in before_proposal:
         check_change()
-        await before_proposal()
+        await run_step()
     if changed := check_change():
         await _wait_for_slot(driver, driver.core.propose_membership(changed))
     # Until a majority has stored that the change is chosen, a restart still needs the old members.

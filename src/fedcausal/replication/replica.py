@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,7 @@ from fedcausal.replication.appender import Appender
 from fedcausal.replication.driver import Driver
 from fedcausal.replication.interface import (
     Leadership,
+    MembershipStep,
     ReplicaConfig,
     ReplicaStatus,
     SegmentUnavailableError,
@@ -200,7 +201,7 @@ class Replica:
         return presence is not None and presence.is_api_backlogged
 
     async def add_member(
-        self, replica_id: str, address: str, before_proposal: Callable[[], Awaitable[None]] | None = None
+        self, replica_id: str, address: str, before_proposal: Sequence[MembershipStep] = ()
     ) -> None:
         await membership.change_membership(self._driver, None, (replica_id, address), before_proposal)
 
@@ -209,13 +210,11 @@ class Replica:
         removed_id: str,
         replica_id: str,
         address: str,
-        before_proposal: Callable[[], Awaitable[None]] | None = None,
+        before_proposal: Sequence[MembershipStep] = (),
     ) -> None:
         await membership.change_membership(self._driver, removed_id, (replica_id, address), before_proposal)
 
-    async def remove_member(
-        self, replica_id: str, before_proposal: Callable[[], Awaitable[None]] | None = None
-    ) -> None:
+    async def remove_member(self, replica_id: str, before_proposal: Sequence[MembershipStep] = ()) -> None:
         await membership.change_membership(self._driver, replica_id, None, before_proposal)
 
     async def force_remove_members(self, replica_ids: Collection[str], timeout: float = 30.0) -> None:

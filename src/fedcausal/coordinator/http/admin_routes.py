@@ -28,6 +28,7 @@ from fedcausal.protocol.encoding import compute_digest, encode_canonical
 from fedcausal.protocol.errors import AuthorizationError, InputError, UnavailableError
 from fedcausal.protocol.settings import SearchSettings
 from fedcausal.protocol.study_names import DEFAULT_STUDY, STUDY_HEADER, check_study_name, split_search_id
+from fedcausal.replication.interface import MembershipStep
 from fedcausal.transport.credentials import verify_authority_signature
 
 logger = logging.getLogger(__name__)
@@ -267,11 +268,11 @@ async def add_member(context: Context, request: api.MemberRequest) -> None:
         raise InputError(f"replica {replica_id!r} is already a member, at another address")
     context.audit.detail = f"url={request.url} replaces={request.replaces or ''}"
     # The URL comes first, so that clients can find the new member as soon as it can lead.
-    prepare_change = partial(_prepare_change, context, request.url, request.replaces)
+    steps = _list_membership_steps(context, request.url, request.replaces)
     if request.replaces:
-        await log.replace_member(request.replaces, replica_id, request.peer_address, prepare_change)
+        await log.replace_member(request.replaces, replica_id, request.peer_address, steps)
     else:
-        await log.add_member(replica_id, request.peer_address, prepare_change)
+        await log.add_member(replica_id, request.peer_address, steps)
     _log_action(context, "member added")
 
 
@@ -280,16 +281,21 @@ async def remove_member(context: Context) -> None:
     _check_membership_request(context)
     replica_id = context.path["replica_id"]
     url = context.node.store.get_member_urls().get(replica_id, "")
-    await context.node.store.log.remove_member(replica_id, partial(_prepare_change, context, url, replica_id))
+    await context.node.store.log.remove_member(replica_id, _list_membership_steps(context, url, replica_id))
     _log_action(context, "member removed")
 
 
-async def _prepare_change(context: Context, url: str, removed_id: str | None) -> None:
-    """The command carries the request's audit entry, which a membership change cannot."""
-    if url:
-        await context.commit(commands.SetReplicaUrl(context.path["replica_id"], url))
+def _list_membership_steps(context: Context, url: str, removed_id: str | None) -> list[MembershipStep]:
+    """The command carries the request's audit entry, which a membership change cannot.
+
+    It comes last, because that entry says `applied`, and the change can fail in the seconds of a handover.
+    """
+    steps: list[MembershipStep] = []
     if removed_id:
-        await copy_final_blocks(context.node, removed_id)
+        steps.append(partial(copy_final_blocks, context.node, removed_id))
+    if url:
+        steps.append(partial(context.commit, commands.SetReplicaUrl(context.path["replica_id"], url)))
+    return steps
 
 
 @router.serve(api.FORCE_REMOVAL, Consistency.LOCAL)

@@ -206,7 +206,7 @@ class Writer:
         if not command.is_allowed_after_rollback:
             check_no_rollback(state)
         is_upgrade = isinstance(command, UpgradeFormat)
-        if command.needs_upgrade and not state.is_upgraded:
+        if not state.is_upgraded and not command.fits_earlier_format(state.format_version):
             raise UnavailableError(
                 "the replicas are being upgraded; repeat the request when all run one release"
             )

@@ -22,6 +22,10 @@ class Command(msgspec.Struct, frozen=True, tag=True):
         """Change `state` deterministically, or raise FedcausalError before changing anything."""
         raise NotImplementedError
 
+    def fits_earlier_format(self, format_version: int) -> bool:
+        """Return whether a release whose newest state format is `format_version` applies it identically."""
+        return not self.needs_upgrade
+
     def list_affected_paths(self) -> tuple[str, ...]:
         """Return the API paths, apart from that of its request, whose writes conflict with the command."""
         return ()

@@ -6,13 +6,17 @@ from fedcausal.coordinator.state.commands.base import Command
 from fedcausal.coordinator.state.records import State
 from fedcausal.protocol.endorsement import BundleKey, Revocations
 
+# In an earlier state format, no bundle key can be replaced.
+FIRST_ROTATING_FORMAT_VERSION = 7
+
 
 class RecordBundleKey(Command, frozen=True):
     """A key stays until a replica that has it leaves, so that nothing else changes a graph's bundle."""
 
     key: BundleKey
 
-    needs_upgrade: ClassVar[bool] = True
+    def fits_earlier_format(self, format_version: int) -> bool:
+        return format_version >= FIRST_ROTATING_FORMAT_VERSION and self.key.plain_endorsement is None
 
     def apply(self, state: State) -> None:
         revocations = self.key.endorsement.revocations or Revocations()
