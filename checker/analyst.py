@@ -22,7 +22,13 @@ _RETRY_INTERVAL = 0.03
 
 class Analyst:
     def __init__(
-        self, name: str, credential: Credential, recorder: Recorder, seed: int, witness: Witness | None = None
+        self,
+        name: str,
+        credential: Credential,
+        recorder: Recorder,
+        seed: int,
+        witness: Witness | None = None,
+        study: str = "",
     ) -> None:
         """With `witness`, requests present its log position, as docs/api.md describes."""
         self._witness = witness
@@ -33,7 +39,8 @@ class Analyst:
         self._preferred_url = self.urls[0]
         self._client = httpx.Client(
             verify=create_client_context(credential.authority_pem),
-            headers={"Authorization": f"Bearer {credential.token}"},
+            headers={"Authorization": f"Bearer {credential.token}"}
+            | ({"Fedcausal-Study": study} if study else {}),
             trust_env=False,
         )
 

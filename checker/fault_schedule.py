@@ -66,6 +66,13 @@ class FaultSchedule:
         while self._replacement and not self._replacement.done():
             self._supervisor.wait_and_recover(0.1)
 
+    def inject_faults_that_keep_records(self, should_stop: Callable[[], bool]) -> None:
+        """A fit needs the records of its graph, so no site refreshes, withdraws or loses its directory."""
+        actions = [self._fault_leader, self._fault_replica, lambda: self._fault_site(may_wipe=False)]
+        while not should_stop():
+            self._supervisor.wait_and_recover(self._random.expovariate(1 / max(_MEAN_FAULT_GAPS)))
+            self._random.choices([*actions, self._fault_workers], weights=[4, 4, 8, 1])[0]()
+
     def inject_site_failures(self, should_stop: Callable[[], bool], failures_per_site_hour: float) -> None:
         """Half of the failed sites stay down past the site timeout."""
         rate = failures_per_site_hour * len(self._plan.eligible_sites) / 3600
@@ -110,9 +117,10 @@ class FaultSchedule:
     def _are_disks_intact(self) -> bool:
         return not self._has_corrupt_replica and self._supervisor.is_cluster_healthy()
 
-    def _fault_site(self) -> None:
+    def _fault_site(self, may_wipe: bool = True) -> None:
         site = self._random.choice(self._plan.eligible_sites)
-        kind = self._random.choice([*_PROCESS_KINDS, *_DISK_KINDS, self._supervisor.choose_wipe(site)])
+        wipe = self._supervisor.choose_wipe(site) if may_wipe else "empty_disk"
+        kind = self._random.choice([*_PROCESS_KINDS, *_DISK_KINDS, wipe])
         max_downtime = self._random.choice([1, 2.5]) * _MAX_DOWNTIME
         self._supervisor.fault_node(site, kind, self._random.uniform(0, max_downtime))
 

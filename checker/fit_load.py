@@ -1,4 +1,4 @@
-"""An analyst who submits fits on the latest graph, repeats them, and reads their statuses and effects."""
+"""An analyst who submits fits on a graph, repeats them, and reads their statuses and effects."""
 
 import time
 from collections.abc import Callable, Sequence
@@ -25,8 +25,10 @@ _POLL_INTERVAL = 0.5
 
 
 class FitLoad:
-    def __init__(self, analyst: Analyst) -> None:
-        self._analyst = analyst
+    def __init__(
+        self, analyst: Analyst, search_id: str = "latest", shares: Sequence[float] = _SHARES
+    ) -> None:
+        self._analyst, self._search_id, self._shares = analyst, search_id, shares
         # By fit id: the path of its graph, and its question.
         self._fits: dict[str, tuple[str, Json]] = {}
 
@@ -54,10 +56,11 @@ class FitLoad:
 
     def _submit_fit(self, urls: Sequence[str]) -> None:
         analyst, deadline = self._analyst, time.time() + _SUBMISSION_TIMEOUT
-        if published := analyst.retry_request("GET", "/v1/graphs/latest", deadline=deadline, urls=urls):
+        path = f"/v1/graphs/{self._search_id}"
+        if published := analyst.retry_request("GET", path, deadline=deadline, urls=urls):
             (exposure, outcome), (given, _) = analyst.random.choice([*TRUE_EFFECTS.items()])
             question = {"exposure": exposure, "outcome": outcome, "given": given}
-            body = {"effects": [question], "share": analyst.random.choice(_SHARES)}
+            body = {"effects": [question], "share": analyst.random.choice(self._shares)}
             graph_path = f"/v1/graphs/{published['search_id']}"
             estimate = analyst.retry_request("POST", f"{graph_path}/fits", body, deadline=deadline, urls=urls)
             for status in estimate["fits"] if estimate else ():

@@ -23,6 +23,7 @@ from checker.plan import RunDirectory
 from checker.probes import Probes, record_final_status
 from checker.rollback_scenario import RollbackScenario
 from checker.scenarios import Scenarios
+from checker.shared_allowance import SharedAllowanceScenario
 from checker.site_deaths import GROWING_SITE_COUNT, SiteDeaths
 from checker.store_scenario import STORE_STUDY_SIZE, StoreScenario
 from checker.study import StudySize, prepare_run
@@ -54,6 +55,7 @@ Profile = Literal[
     "rollbacks",
     "new_year",
     "object_store",
+    "shared_allowance",
 ]
 _SCENARIOS = {
     "slow_parts": Scenarios.slow_down_parts,
@@ -121,7 +123,7 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
         has_late_sites = options.profile == "upgrade_late_sites"
         is_combined = options.profile == "combined"
         has_nights = is_combined or options.profile in ("nightly", "lost_additions")
-        has_fits = has_late_sites or options.profile == "new_year"
+        has_fits = has_late_sites or options.profile in ("new_year", "shared_allowance")
         size = replace(options.size, night_count=_NIGHT_COUNT * has_nights, has_next_year=has_fits)
         if has_site_deaths := options.profile == "site_deaths":
             size = replace(size, growing_site_count=GROWING_SITE_COUNT)
@@ -141,6 +143,8 @@ def record_run(directory: RunDirectory, seed: int, options: RunOptions) -> None:
             supervisor.start_node(name, has_late_sites and name in plan.replica_urls)
         if store_scenario:
             return store_scenario.run_steps()
+        if options.profile == "shared_allowance":
+            return SharedAllowanceScenario(supervisor, 2 * options.duration).run_steps()
         workload = Workload(
             directory, recorder, options.reader_count, None if has_site_deaths else SITE_TIMEOUT
         )

@@ -29,6 +29,7 @@ from checker.promises import (
     restores,
     rollbacks,
     rounds,
+    shared_allowance,
     slow_parts,
     stored_bundles,
     stored_only,
@@ -105,6 +106,8 @@ def check_history(directory: RunDirectory, history: History, job_count: int = 1)
     if any(report.kind == "bundle_audit" for report in history.reports):
         return _check_store_history(directory, history)
     observations = Observations(directory, history)
+    if shared_allowance.split_studies(observations):
+        return _check_shared_allowance(observations)
     violations = {promise: list(found) for promise, found in list_checks(observations, job_count).items()}
     violations["harness"] = _list_recording_gaps(observations)
     return Verdict(
@@ -134,6 +137,18 @@ def _check_store_history(directory: RunDirectory, history: History) -> Verdict:
         seed=directory.read_plan().seed,
         violations={key: found[:_MAX_LISTED_VIOLATION_COUNT] for key, found in violations.items() if found},
         counts=dict(sorted(counts.items())),
+    )
+
+
+def _check_shared_allowance(observations: Observations) -> Verdict:
+    violations = {
+        promise: list(found) for promise, found in shared_allowance.list_checks(observations).items()
+    }
+    violations["harness"] = shared_allowance.list_recording_gaps(observations)
+    return Verdict(
+        seed=observations.plan.seed,
+        violations={key: found[:_MAX_LISTED_VIOLATION_COUNT] for key, found in violations.items() if found},
+        counts=_count_events(observations) | shared_allowance.count_fits(observations),
     )
 
 

@@ -98,6 +98,19 @@ def check_fit_charges(
             yield f"the {group} of site {site} paid {unit} {cost} for the fits of year {year}"
 
 
+def check_fit_admissions(observations: Observations) -> Iterator[str]:
+    """A site refuses the queries of a fit that was admitted beyond its allowance.
+
+    A site that answered them instead would violate `check_fit_charges`.
+    """
+    for exchange, submission in observations.submissions:
+        for refusal in submission.refusals:
+            requester = observations.work_batches.get(refusal.batch_id, {}).get("requester") or {}
+            if refusal.reason == "over_budget" and requester.get("kind") == "fit":
+                fit_id = requester["request_id"]
+                yield f"fit {fit_id} was admitted beyond the allowance: {exchange} says {refusal.detail!r}"
+
+
 def check_fit_completion(observations: Observations) -> Iterator[str]:
     """Each fit ends as `finished`, or as `failed` with a permitted cause."""
     for fit_id, reads in list_fit_reads(observations).items():

@@ -22,7 +22,7 @@ def check_rounds(
     prices = {
         cohort.cohort_id: cohort.noise_plan.search_rho
         for _, offer in observations.offers
-        for cohort in offer.cohorts
+        for cohort in offer.cohorts_in_service
     }
     counts = Counter[tuple[str, str]]()
     rhos: dict[str, float] = defaultdict(float)
