@@ -132,6 +132,7 @@ The true log hazard ratio below is 0, at 6 sites of 15,000 records, on 24 seeds 
 | Visits every 50 days | 24, 9, 0.16, 0.17 | 23, 21, -0.02, 0.15 |
 
 **Cost.** One more round of 6%, a query of 118 kB, and about 3 s of one core for a million records at each site.
+On 200 studies of 10 sites with continuous times (seeds from 53001), the median width rose from 2.77 to 2.98, and 197 intervals cover before and after.
 
 ## The search's regressions
 

@@ -12,3 +12,10 @@ A fit's id now covers its sources instead of its paying sites, so it is known be
 **Cost.** A price reads the ledgers, which are cached by segment. A lost fit in which a site missed only some rounds has other later queries, which are not free.
 
 **Test.** `tests/effects/test_fit_allowance.py`, `test_unfinished_fit_of_another_study_reserves_the_allowance`.
+
+## Two studies on one allowance
+
+The profile `shared_allowance` reports a fit that a site refuses as `over_budget`. With the existing limit on a year's charges, that covers both ways in which an admission can be wrong.
+Under the faults of `mixed`, refreshes and wipes removed the graph's records within seconds, and one study got no fit. So the profile has only faults that keep the records.
+One run ended before its cluster had recovered, with allowance left. The load now continues after the recovery, and a run without a refusal counts as incomplete.
+A coordinator that counted only its own study's unfinished fits was reported in its first run, with 7 refused batches.
