@@ -17,7 +17,7 @@ from fedcausal.protocol.study_names import DEFAULT_STUDY
 _SECOND_STUDY = "second"
 _POPULATION, _DEFINITION = "level_a", "planted_rare = a"
 # By study and search id: the options of the search.
-_SEARCHES = {
+_SEARCHES: dict[str, dict[str, tuple[str, ...]]] = {
     DEFAULT_STUDY: {"first": ()},
     _SECOND_STUDY: {"whole": (), "part": ("--population", _POPULATION)},
 }
