@@ -4,7 +4,6 @@ from scipy.special import expit
 
 from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, find_errors, search_case
-from tests.support.open_bugs import check_promise, mark_open_bug
 
 
 def generate_columns(rng, row_count, site_index):
@@ -30,8 +29,7 @@ CASE = Case(
 )
 
 
-@mark_open_bug("the order puts the common cause after both of its effects")
 def test_binary_effects_of_a_strong_cause_get_no_edge():
     errors = [find_errors(CASE, search_case(CASE, (400_000,) * 3, seed).graph) for seed in range(1, 4)]
 
-    check_promise(not any("false" in item for item in errors), str(errors))
+    assert not any("false" in item for item in errors), errors

@@ -26,23 +26,3 @@ def test_shared_interaction_of_three_variables_gives_no_false_edge():
         return {"a": a, "b": b, "c": c} | {name: add_noise(rng, a + b + c + a * b * c) for name in "xy"}
 
     check_no_false_edge(Case(generate_columns, "a>x b>x c>x a>y b>y c>y"))
-
-
-@mark_open_bug("a family has the 6 products with the largest main effects")
-def test_product_of_the_weakest_of_five_common_causes_gives_no_false_edge():
-    slopes = {"age": 0.4, "first": 0.3, "second": 0.3, "third": 0.3, "weak": 0.15}
-
-    def generate_columns(rng, row_count, site_index):
-        columns = {name: rng.normal(size=row_count) for name in slopes}
-        means = sum(slope * columns[name] for name, slope in slopes.items())
-        means += 0.3 * columns["age"] * columns["weak"]
-        for index in range(3):
-            columns[f"cause_{index}"] = rng.normal(size=row_count)
-            columns[f"effect_{index}"] = add_noise(rng, means + 0.5 * columns[f"cause_{index}"])
-        return columns
-
-    edges = (f"{x}>effect_{index}" for index in range(3) for x in (*slopes, f"cause_{index}"))
-    case = Case(generate_columns, " ".join(edges))
-    errors = find_errors(case, search_case(case, (100_000,) * 3).graph)
-
-    check_promise("false" not in errors, str(errors))

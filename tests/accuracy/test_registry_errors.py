@@ -34,6 +34,10 @@ def test_two_effects_of_a_derived_variable_before_its_inputs_are_not_adjacent(gr
     assert get_status(graph, "dx_008", "dx_012") != "adjacent"
 
 
+def test_edge_that_keeps_its_effect_given_a_later_variable_is_adjacent():
+    assert get_status(search_registry(1813, SMALL_SIZE), "age", "weight") == "adjacent"
+
+
 def test_selector_is_not_adjacent_to_an_effect_of_its_subgroup_behind_a_mediator(graph):
     assert "adjacent" not in {get_status(graph, "sex", name) for name in ("event_006", "lab_005")}
 

@@ -12,7 +12,13 @@ from fedcausal.discovery.inputs import SearchInputs, load_evidence, read_inputs
 from fedcausal.discovery.knowledge.constraints import IndexedKnowledge
 from fedcausal.discovery.order.pinning import pin_orders
 from fedcausal.discovery.skeleton.evidence import Evidence
-from fedcausal.discovery.skeleton.families import build_family, find_strong_pairs, list_responses
+from fedcausal.discovery.skeleton.families import (
+    build_family,
+    find_strong_pairs,
+    list_responses,
+    list_shared_pairs,
+)
+from fedcausal.discovery.skeleton.parent_selection import Parents
 from fedcausal.discovery.skeleton.round_plan import plan_round
 from fedcausal.discovery.skeleton.table_plan import plan_tables
 from fedcausal.independence.engine import TestEngine
@@ -72,11 +78,25 @@ def derive_plan_round(
     planned += tables
     regressions = [converted for item in planned if (converted := item.convert_indices(indices))]
     content = build_round(
-        engine, regressions, None if round_index else pin_orders(evidence.orders, variables)
+        engine,
+        regressions,
+        None if round_index else pin_orders(evidence.orders, variables),
+        _list_likely_causes(evidence),
     )
     if isinstance(content.query, FamilyQuery) and (max_count := _get_max_record_count(roster, source)):
         return RoundContent(structs.replace(content.query, max_record_count=max_count), content.details)
     return content
+
+
+def _list_likely_causes(evidence: Evidence) -> Parents:
+    """Return the parents, and those of most sampled graphs, with the dictionary's indices."""
+    variables, is_sampled = evidence.tester.variables.tolist(), evidence.orders.edge_shares > 0.5
+    positions = np.argsort(evidence.order, kind="stable")
+    is_sampled &= positions[:, None] > positions
+    return {
+        variables[y]: frozenset(variables[x] for x in own.union(np.flatnonzero(is_sampled[y]).tolist()))
+        for y, own in evidence.parents.items()
+    }
 
 
 def load_plan_evidence(inputs: SearchInputs) -> Evidence | None:
@@ -99,14 +119,20 @@ def _get_max_record_count(roster: Roster, source: StoredInputs) -> int:
 
 
 def build_round(
-    engine: TestEngine, regressions: list[Regression], orders: PinnedOrders | None
+    engine: TestEngine,
+    regressions: list[Regression],
+    orders: PinnedOrders | None,
+    parents: Parents | None = None,
 ) -> RoundContent:
-    """Return the next round of the engine's plan, with the families of `regressions`."""
+    """Return the next round of the engine's plan, with the families of `regressions`.
+
+    `parents` has the dictionary's indices. It adds the products of each edge's common causes.
+    """
     round_name = _ROUND_NAMES[len(engine.families.designs)]
     tabulated = [item for item in regressions if item.is_table]
     regressions = [item for item in regressions if not item.is_table]
     families, tables = (
-        _build_families(engine, regressions, round_name),
+        _build_families(engine, regressions, round_name, parents or {}),
         _build_tables(engine.roster.dictionary, tabulated),
     )
     # One invalid family would fail every search. Moment tests decide the pairs of an omitted regression.
@@ -132,7 +158,7 @@ def _build_tables(dictionary: Dictionary, regressions: list[Regression]) -> list
 
 
 def _build_families(
-    engine: TestEngine, regressions: list[Regression], round_name: Round
+    engine: TestEngine, regressions: list[Regression], round_name: Round, parents: Parents
 ) -> list[list[IndexedFamily]]:
     noise_plans = [stratum.cohort.noise_plan for stratum in engine.strata]
     rhos = [get_round_price(item.price, round_name, item.min_record_count).rho for item in noise_plans]
@@ -143,7 +169,7 @@ def _build_families(
     for item in engine.families.regressions:
         fits_by_child[item.regression.child] += item.fits
     for regression in regressions:
-        fits = fits_by_child[regression.child]
+        fits, shared_pairs = fits_by_child[regression.child], list_shared_pairs(summary, regression, parents)
         families.append(
             [
                 build_family(
@@ -153,6 +179,7 @@ def _build_families(
                     [fit for fit in fits if fit.family.response == response],
                     strong_pairs,
                     float(np.sqrt(variance)),
+                    shared_pairs,
                 )
                 for response in list_responses(summary, regression.child)
             ]

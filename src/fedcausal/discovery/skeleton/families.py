@@ -1,9 +1,10 @@
 """Builds the families of a regression: their terms, their coefficients and their shares of the noise."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence, Set
 from functools import partial
-from itertools import combinations, product
+from itertools import chain, combinations, product
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from fedcausal.independence.family.terms import (
     is_strong_product,
 )
 from fedcausal.independence.moment.summary import Summary
-from fedcausal.independence.moment.surrogate import compute_covariances
+from fedcausal.independence.moment.surrogate import compute_covariances, measure_correlation_norm
 from fedcausal.numerics.linear_algebra import multiply
 from fedcausal.protocol.family_queries import MAX_MAGNITUDE, MAX_TERM_COUNT, Family, Feature, Missing
 from fedcausal.queries.family.person_time import build_rate_family
@@ -31,6 +32,9 @@ _ADJUSTING_WEIGHTS = (0.6, 0.45, 0.4)
 _MAX_FACTOR_COUNT = 3
 # Of the further products of the members whose effects differ grossly between the sites.
 _MAX_DISCORDANT_TERM_COUNT = 15
+# An edge with this many common causes adds their products to its family, which gets up to the second number.
+_MIN_SHARED_COUNT, _MAX_SHARED_PAIR_COUNT = 4, 10
+_MIN_CAUSE_CORRELATION = 0.02
 
 
 def list_responses(summary: Summary, child: int) -> list[FeatureId]:
@@ -51,6 +55,29 @@ def find_strong_pairs(
     }
 
 
+def list_shared_pairs(
+    summary: Summary, regression: Regression, parents: Mapping[int, frozenset[int]]
+) -> list[tuple[int, int]]:
+    """Return pairs of the common causes of an edge that has many, those with the most effects first.
+
+    The product of any two can give that edge, and those with the largest main effects are only a few of them.
+    """
+    child = regression.child
+    # A member without a correlation only cancels the path through another.
+    causes = {
+        item
+        for item in regression.members
+        if measure_correlation_norm(summary, item, child, frozenset(), None) > _MIN_CAUSE_CORRELATION
+    }
+    shared = (parents[x] & causes for x in parents.get(child, frozenset()) & regression.variables)
+    groups = (sorted(item) for item in shared if len(item) >= _MIN_SHARED_COUNT)
+    pairs = {pair for item in groups for pair in _list_factor_pairs(summary, item)}
+    if not pairs or regression.is_challenge:
+        return []
+    counts = Counter(chain.from_iterable(parents.values()))
+    return sorted(pairs, key=lambda pair: (-counts[pair[0]] * counts[pair[1]], pair))[:_MAX_SHARED_PAIR_COUNT]
+
+
 def build_family(
     summary: Summary,
     regression: Regression,
@@ -58,9 +85,10 @@ def build_family(
     earlier_fits: Sequence[FamilyFit],
     strong_pairs: Set[frozenset[int]],
     expected_noise: float,
+    shared_pairs: Sequence[tuple[int, int]] = (),
 ) -> IndexedFamily:
     """`strong_pairs` is from `find_strong_pairs`. `expected_noise` is about the deviation of the noise on a
-    site's standardized score in this round.
+    site's standardized score in this round. `shared_pairs` is from `list_shared_pairs`.
     """
     child, names, shares = regression.child, summary.dictionary.names, summary.subgroup_shares
     # A binary selector is constant in its subgroup.
@@ -87,7 +115,7 @@ def build_family(
     weights = _choose_main_terms(summary, regression.tested, members, is_detailed)
     weights |= _choose_products(summary, child, strengths, known_pairs, is_detailed)
     weights |= dict.fromkeys(_list_discordant_products(summary, child, strengths), _ADJUSTING_WEIGHTS[2])
-    for a, b in sorted(regression.screened_products):
+    for a, b in (*sorted(regression.screened_products), *shared_pairs):
         if all((FeatureId(item, 0),) in weights for item in (a, b)):
             weights.setdefault((FeatureId(a, 0), FeatureId(b, 0)), _ADJUSTING_WEIGHTS[2])
     for first, second in [term for term in weights if is_strong_product(term, coefficients.get(term, 0.0))]:
