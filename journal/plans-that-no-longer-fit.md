@@ -20,7 +20,7 @@ In each, the search used a regression only if it fitted exactly, and a moment te
 | A plan is renewed when half of the sites or records are not its sources, or a source was retracted | `searches/steps.py` |
 
 Coverage counts the cohorts that *answered*, not those that released a term. So no test of a first search is partial, whatever its noise.
-An offer shows a retraction without a new field: a refresh leaves a previous export in it, and a retraction leaves none.
+An offer shows a retraction without a new field: a refresh leaves a previous export in it, and a full export's retraction leaves none. A retracted addition is absent from an export that is still offered.
 
 ## Options
 
@@ -68,6 +68,7 @@ The first version skipped categorical members too, whose contrasts differ betwee
 
 Categorical effects had 2 to 5 false edges in 6 of 6 studies while their families were skipped. Comparing them left the two studies with swapped columns, whose weak main effect changed by under 0.04 deviations.
 So the limit is 0.02. In 18 refreshes of six clinical studies, that changed no count of confirmed edges. Those populations do not drift, so the cost under a real drift of 0.02 to 0.04 is not measured.
+A later test did lose edges, so a slope must also [change by 40%](bugs/valid-refresh-loses-edges.md).
 
 ## The oracle
 

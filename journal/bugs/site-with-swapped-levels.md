@@ -31,6 +31,6 @@ A refresh that introduces the wrong coding under an earlier plan gave 6 false ed
 
 **Cost.** The false edges mostly become `unresolved`, not `separated`. Nine studies of `check_site_differences.py` have 682 instead of 684 of 728 clear edges `adjacent`, with other noise. The stored answers of 48 clinical studies lose 1 of 8,154.
 
-**Open.** Without any recoding, the same product can be [missing from every family](open-product-of-a-weak-cause.md).
+**Open.** With the fix for [products of weak causes](product-of-a-weak-cause.md), 1 of 60 further studies still had 6 false edges. It was not traced.
 
 **Test.** `tests/accuracy/test_discordant_causes.py`, `tests/accuracy/test_opposite_seasons.py` and `test_site_in_service_with_swapped_levels_gives_no_false_edge`.
