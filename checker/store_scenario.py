@@ -55,6 +55,8 @@ class StoreScenario:
         self.server = ObjectServer(stack, Path(stack.enter_context(tempfile.TemporaryDirectory())))
         self._proxy = stack.enter_context(contextlib.closing(StoreProxy(self.server.address)))
         self._fault_random = random.Random(f"{self._plan.seed} store faults")
+        # Held throughout each fault of the store.
+        self._fault_lock = threading.Lock()
         self._search_ids: list[str] = []
         for name in supervisor.members:
             self._write_settings(name)
@@ -139,7 +141,8 @@ class StoreScenario:
             while not stop_requested.is_set():
                 for kind in self._fault_random.sample(kinds, len(kinds)):
                     has_started.set()
-                    self._inject_fault(kind)
+                    with self._fault_lock:
+                        self._inject_fault(kind)
                     time.sleep(self._fault_random.uniform(0, 3))
 
         def read_bundles() -> None:
@@ -186,7 +189,10 @@ class StoreScenario:
             lambda: any(health.get("rollback_id") for health in supervisor.get_health().values()),
             "the detection of the rollback",
         )
-        supervisor.wait_and_recover(_COLLECTION_DURATION)
+        supervisor.wait_and_recover(_COLLECTION_DURATION / 2)
+        # A replica can delete objects only while the store works.
+        with self._fault_lock:
+            supervisor.wait_and_recover(_COLLECTION_DURATION)
         with self._stop_replicas(should_wait=False):
             for name, disk in disks.items():
                 shutil.rmtree(disk)
