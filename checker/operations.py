@@ -18,6 +18,7 @@ from fedcausal.coordinator.cluster_report import connect_to_replica
 from fedcausal.coordinator.operations import create_joining_replica
 from fedcausal.coordinator.setup import read_authority
 from fedcausal.coordinator.state.machine import decode_state
+from fedcausal.coordinator.state.records import State
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.protocol.dictionary_file import read_dictionary
 from fedcausal.protocol.errors import InputError
@@ -94,9 +95,13 @@ def _list_replica_options(directory: RunDirectory) -> list[str]:
     return [f"--replica={item.host}:{item.api_port}:{item.peer_port}" for item in addresses]
 
 
-def list_live_segments(directory: RunDirectory) -> set[str]:
+def fetch_state(directory: RunDirectory) -> State:
     with closing(Connection(directory.read_credential("admin"))) as connection:
-        return set(decode_state(api.GET_STATE.call(connection)).collect_live_segments())
+        return decode_state(api.GET_STATE.call(connection))
+
+
+def list_live_segments(directory: RunDirectory) -> set[str]:
+    return set(fetch_state(directory).collect_live_segments())
 
 
 def add_cohorts(directory: RunDirectory, recorder: Recorder, site: str, paths: Sequence[Path] = ()) -> None:

@@ -6,6 +6,7 @@ One operation then runs beside store faults and a reader. Afterwards every repli
 
 import contextlib
 import itertools
+import os
 import random
 import shutil
 import subprocess
@@ -34,6 +35,7 @@ from checker.study import StudySize
 from checker.supervisor import Supervisor
 from checker.wire import FINAL_STATES, Json
 from checker.workload import AUDITOR_NAME
+from fedcausal.coordinator.state.cold_segments import collect_cold_segments
 from testbed.object_server import ObjectServer, age_segment_files
 
 STORE_STUDY_SIZE = StudySize(site_count=4, variable_count=6, row_count=80_000)
@@ -96,13 +98,23 @@ class StoreScenario:
         self._search_ids.append(search_id)
 
     def offload_segments(self) -> None:
-        """Wait until the store has objects that it lacked before, and for the remaining uploads."""
-        earlier_names = self.server.list_names(None)
+        """Wait until only the store has the earlier graphs' documents and explanations."""
+        state = operations.fetch_state(self._directory)
+        publications = [search.publication for search in state.searches.values() if search.publication]
+        digests = {item.graph_digest for item in publications}
+        digests.update(item.digest for publication in publications for item in publication.explanations)
+        digests &= collect_cold_segments(state)
+        assert digests, "no earlier graph has a cold segment"
         # A replica serves a bundle that it has built without reading the store.
         with self._stop_replicas():
+            pass
+
+        def are_offloaded() -> bool:
             self._age_segments()
-        self._wait_until(lambda: self.server.list_names(None) - earlier_names, "an upload to the store")
-        self._supervisor.wait_and_recover(5.0)
+            disks = map(self._directory.get_replica_directory, self._supervisor.members)
+            return all(digests.isdisjoint(os.listdir(disk / "data" / "segments")) for disk in disks)
+
+        self._wait_until(are_offloaded, "the move of the earlier graphs to the store")
 
     def audit_bundles(self) -> None:
         """The cluster has to become healthy by itself. The restart then empties the caches of bundles."""

@@ -54,6 +54,9 @@ The record of 0.10.0 counts the 40 open scripts without naming all of them. So t
 | The five of the group `interface` | Hold | |
 | `core/worker_crash_drops_explanations` | Port holds | It is in `tests/cases/core/`. It also holds with `--control`, and exits with 1 on 0.10.0 |
 
+A later run, on f386ed8c, covered two groups of 0.10.0. The 9 scripts of `plan` hold. So do the 6 with options under `--seed 2` and under `--replicas 3`, and all 6 variants.
+Of `evidence`, 12 of 14 held, and so did their controls. `replaced_replica_fails_earlier_verifier` holds since [its fix](bugs/earlier-verifier-rejects-rotated-key.md). The last is `core/worker_crash_drops_explanations`, whose port holds with its control.
+
 `stability_overstates` required that the weakest test of a stable edge is `dependent` without a site. It was `inconclusive` for 3 of 6 edges, so the script exits with 1 under that rule.
 [Stable](../docs/analysts.md) now means that a search without the site finds the edge, and the cluster's search without it found all 6. For those three, `explain` said that the edge may need the site.
 

@@ -8,8 +8,8 @@
 
 **Fix.** It derives every plan, and accepts an earlier one that comes out identical. On real clusters that held for 3 of 3 plans of 0.11.0, and for 1 of 3 of 0.10.0, with 8 variables. Any other plan stays unchecked. A new plan for everyone would [cost each site an export](../answer-versions.md), and the earlier planner is a whole earlier release.
 
-It also repeats an earlier release's fits. One that comes out equal is verified, and may lack a later field only if this release leaves it empty. Any other is unchecked, and never wrong.
-Of real fits, 7 of 8 of 0.11.0 and 6 of 8 of 0.10.0 were repeated, against none before. The others are both hazard ratios, and an odds ratio of 0.10.0 whose limits moved by 0.1%.
+It also repeats an earlier release's fits. One that comes out equal is verified, and may lack a later field only if this release leaves it empty, or if it is a hazard model's tied time. Any other is unchecked, and never wrong.
+Of real fits, 8 of 8 of 0.11.0 and 6 of 8 of 0.10.0 were repeated, against none before. The other two are a hazard ratio, and an odds ratio whose limits moved by 0.1%.
 
 | Rejected for the rest | Why |
 |---|---|

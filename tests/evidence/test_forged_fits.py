@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -14,11 +15,13 @@ from fedcausal.effects.results import AbsentSite, EffectQuestion
 from fedcausal.evidence.bundle import archive
 from fedcausal.evidence.verification import fit_checks
 from fedcausal.evidence.verification import verifier as verification
+from fedcausal.protocol.dictionary import FollowUp
 from fedcausal.protocol.encoding import encode_canonical
 from fedcausal.protocol.epochs import Price
 from fedcausal.simulation.synthetic.model import generate_model
 from fedcausal.simulation.synthetic.scenarios import get_scenario
 from tests.evidence.test_forgeries import alter_fields
+from tests.support.effect_studies import create_study
 from tests.support.signed_search import SignedSearch
 
 ALLOWANCE = Price(0.02, 0.1)
@@ -93,6 +96,20 @@ def test_only_an_earlier_release_may_lack_a_field_and_only_an_empty_one(fit, ver
     assert verify_fit(encode_fit(remove_filters(FIT_CODE_VERSION))) == "failed"
     cohort, plan = fit.plan.cohorts[0], remove_filters(3).plan
     assert not fit_checks._is_close(cohort, replace(cohort, merged_biases=(0.1,)), plan)
+
+
+@pytest.mark.parametrize(("code_version", "expected_outcome"), [(4, "passed"), (FIT_CODE_VERSION, "failed")])
+def test_only_an_earlier_hazard_model_may_lack_tied_times(code_version, expected_outcome):
+    def draw_columns(rng):
+        drug, times = rng.random(60_000) < 0.4, rng.exponential(500, 60_000)
+        return {"drug": drug, "death": times <= 365, "days": np.minimum(times, 365.0)}
+
+    study = create_study(draw_columns, site_count=2, follow_ups=[FollowUp("death", "days", 365.0)])
+    [plan] = study.plan_fits("drug", "death")
+    cohorts = tuple(replace(item, first_time=UNSET) for item in plan.cohorts)
+    member = run_stored_fit(replace(plan, code_version=code_version, cohorts=cohorts), study.sites)
+    assert decode_fit(member).result.effects
+    assert fit_checks.check_fits([member], study.roster, study.sites, ()).outcome == expected_outcome
 
 
 def test_site_that_is_left_out_of_a_fit_must_be_named(search, verify_fit):

@@ -19,6 +19,8 @@ from fedcausal.protocol.roster import Roster
 
 # A fit's arithmetic may round differently on another processor. Its numbers are stored with 5 digits or more.
 _RELATIVE_TOLERANCE, _ABSOLUTE_TOLERANCE = 2e-4, 2e-6
+# An earlier hazard model has no `ModelCohort.first_time`, and its rounds are repeated without one.
+_FIRST_TIED_TIME_CODE_VERSION = 5
 
 
 def check_fits(
@@ -103,11 +105,13 @@ def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) ->
         for item, price in zip(plan.cohorts, plan.prices, strict=True)
     }
     prediction = predict_models(find_scope(consortium, plan.estimand.question), allowances)[plan.model_index]
-    model = prediction.model
+    model, cohorts = prediction.model, prediction.cohorts
+    if plan.code_version < _FIRST_TIED_TIME_CODE_VERSION:
+        cohorts = tuple(replace(item, first_time=msgspec.UNSET) for item in cohorts)
     position = plan.model_index, plan.model_count
     return position == (prediction.model_index, prediction.model_count) and _is_close(
         (plan.estimand, plan.family, plan.main_term_count, plan.cohorts),
-        (model.estimand, model.family, model.main_term_count, prediction.cohorts),
+        (model.estimand, model.family, model.main_term_count, cohorts),
         plan,
     )
 
