@@ -371,3 +371,25 @@ Still without a run: forced removal, archives, dictionary changes, checkpoints a
 | A scheduled search's submission is bounded by listings | Yes. A listing is a quorum read, so the bound is sound, and it is the tightest that the history gives |
 | A dropped pool excuses `snapshot_changed` | No. Any pool that the site dropped during the search excused it, and every release drops one. So a site that refused the previous release would have passed. The pool must now be one that the search could use, and a planted violation shows it |
 | A search paused by a withdrawal and a spent budget is cancelled | It trusted the product's own claim that the quorum was lost, as the rule for a spent budget always had. The new rule for pauses checks that claim |
+
+## The object store
+
+The profile `object_store` has its own two checks, of bundles and of recovery. The other promises need the analysts' load, and know only one change of the cluster's history in a run.
+
+Its first form passed seeds 2302 and 2311 to 2314, and then missed both planted faults: a product that deletes every listed object that an old disk's state lacks, as 0.10.0 did, and the deletion of all objects.
+
+| Cause | Change |
+|---|---|
+| It went on 5 s after the first upload, when replicas still had most segments on disk | It waits until no disk has an earlier graph's document or explanations |
+| The store failed almost throughout the rollback, so the old disks could delete nothing | The store then works for three intervals of the collection |
+
+With both changes, the deleted objects are reported under P2 and P5, and the faulty product stays degraded with 3 lost segments. Those five passes are weaker evidence than a run of the present form.
+
+## The stricter oracle of plans on 0.10.0, and with populations
+
+These are seeds 301 to 320 of `held_out` in `checker.plan_histories`. Each cell has the histories' total, and then that of the new plans.
+
+| Code | True `adjacent` edges | False `adjacent` edges | Clear edges `separated` | Wrong marks | Verdict |
+|---|---|---|---|---|---|
+| 70a06242, without populations | 7,497; 7,673 | **89**; 6 | 15; 16 | 5; 7 | Fails: 83 more false edges, with an error of 15.5 |
+| 327d74a7, where every third seed is a population | 6,961; 7,381 | 2; 1 | 15; 15 | 8; 8 | Passes. The lowest history has 87% of the confirmed edges |
