@@ -383,7 +383,7 @@ Its first form passed seeds 2302 and 2311 to 2314, and then missed both planted 
 | It went on 5 s after the first upload, when replicas still had most segments on disk | It waits until no disk has an earlier graph's document or explanations |
 | The store failed almost throughout the rollback, so the old disks could delete nothing | The store then works for three intervals of the collection |
 
-With both changes, the deleted objects are reported under P2 and P5, and the faulty product stays degraded with 3 lost segments. Those five passes are weaker evidence than a run of the present form.
+With both changes, the deleted objects are reported under P2 and P5, and so is the faulty product. Seed 2330 passes. The earlier five passes are weaker evidence than a run of the present form.
 
 ## The stricter oracle of plans on 0.10.0, and with populations
 
