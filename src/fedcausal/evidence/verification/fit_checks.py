@@ -107,7 +107,7 @@ def _has_expected_model(plan: FitPlan, roster: Roster, answers: AnswerSource) ->
     prediction = predict_models(find_scope(consortium, plan.estimand.question), allowances)[plan.model_index]
     model, cohorts = prediction.model, prediction.cohorts
     if plan.code_version < _FIRST_TIED_TIME_CODE_VERSION:
-        cohorts = tuple(replace(item, first_time=msgspec.UNSET) for item in cohorts)
+        cohorts = [replace(item, first_time=msgspec.UNSET) for item in cohorts]
     position = plan.model_index, plan.model_count
     return position == (prediction.model_index, prediction.model_count) and _is_close(
         (plan.estimand, plan.family, plan.main_term_count, plan.cohorts),
