@@ -134,6 +134,35 @@ The true log hazard ratio below is 0, at 6 sites of 15,000 records, on 24 seeds 
 **Cost.** One more round of 6%, a query of 118 kB, and about 3 s of one core for a million records at each site.
 On 200 studies of 10 sites with continuous times (seeds from 53001), the median width rose from 2.77 to 2.98, and 197 intervals cover before and after.
 
+### Events between the tied times
+
+The steps assumed a hazard of 0 between the tied times, once half of the events were on them. Every other event then counted at the previous tied time. Three inputs showed that:
+events that are partly found at visits, a narrow peak of exact times, which the spectrum took for a tie, and monthly visits, whose late times were dropped as empty.
+
+The wave already measures the share of events between the times. At a regular spacing, that share of each interval's hazard is now continuous. The wave's peaks are flat, since an error of 3 days in a yearly time had cost 8% of the share.
+
+| Option | Result |
+|---|---|
+| Never tie if some events are untied | No bias, but 5 of 13 inputs did not converge |
+| The untied share at any spacing | 5 of 6 fits of a peak did not converge, because one share does not suit a long last interval |
+| Irregular times stay untied from a share of 15% | 5 of 8 fits of nine irregular visits failed at small sites, where the spectrum misses some visits. Over two times now need 35% |
+| Always keep times with 30% of the mean count | Irregular visits kept a false lattice, and a margin of 0.52 instead of 0.08. So it applies only if most times have records |
+| Skip each lattice that one peak dominates | The next lattice gave that peak a wrong time. The best lattice is now reduced to its peak |
+
+The true log hazard ratio is 0, at 4 sites of 150,000 records with continuous censoring, shorter among the treated, on 12 unused seeds. Each cell has the intervals that cover Cox's estimate, the mean error and the median margin.
+
+| Event times, up to 1,825 days | Waves of fixed units | No hazard between ties | Untied share |
+|---|---|---|---|
+| Exact | 12, 0.00, 0.04 | 12, 0.00, 0.03 | 12, 0.00, 0.03 |
+| Exact, 64% near day 270 with a deviation of 10 | 12, 0.00, 0.04 | 6, -0.06, 0.02 | 12, 0.00, 0.02 |
+| The same with a deviation of 3 | 12, 0.00, 0.07 | 2, -0.08, 0.03 | 12, 0.00, 0.12 |
+| 65% at yearly visits | 0, -0.24, 0.04 | 0, -0.10, 0.05 | 12, 0.00, 0.05 |
+| 90% at yearly visits | 0, -0.24, 0.04 | 6, -0.05, 0.05 | 12, -0.01, 0.04 |
+| Monthly visits | 12, 0.00, 0.04 | 7, -0.04, 0.05 | 12, -0.01, 0.03 |
+| Nine irregular visits, which also end the follow-up | No result | 12, 0.00, 0.02 | 12, 0.00, 0.02 |
+
+At sites of 30,000 records, about 3 in 10 fits of the narrowest peak do not converge. Half of them had a wrong interval before.
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.

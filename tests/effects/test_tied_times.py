@@ -2,10 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from fedcausal.effects.fit import run_fit
+from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.protocol.dictionary import FollowUp
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 
 @pytest.mark.parametrize(
@@ -73,3 +77,74 @@ def test_small_sites_with_whole_years_have_an_interval_that_covers():
 
     covered_count = sum(map(is_covered, range(20)))
     assert covered_count >= 18
+
+
+def fit_null_effect(draw_times):
+    """Return the fit of a drug that has no effect, but shortens the follow-up of 1,825 days."""
+
+    def draw_columns(rng):
+        drug = rng.random(150_000) < 0.4
+        times, ends = draw_times(rng, len(drug)), rng.uniform(0, np.where(drug, 1460, 4560)).clip(0, 1825)
+        return {"drug": drug, "death": times <= ends, "days": np.minimum(times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "days", 1825.0)])
+    return run_fit(study.plan_fits("drug", "death")[0], study.sites)
+
+
+@pytest.mark.parametrize("untied_share", [0.15, 0.35])
+def test_events_between_yearly_visits_give_no_effect(untied_share):
+    def draw_times(rng, count):
+        times = rng.exponential(11_000, count)
+        return np.where(rng.random(count) < untied_share, times, 365 * np.ceil(times / 365))
+
+    fit = fit_null_effect(draw_times)
+
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.05, max_margin=0.1)
+    for baseline in fit.rounds[-1].baselines:
+        assert baseline.untied_share == pytest.approx(untied_share, abs=0.1)
+
+
+def test_late_monthly_visits_with_few_records_stay_tied():
+    fit = fit_null_effect(lambda rng, count: 30 * np.ceil(rng.exponential(11_000, count) / 30))
+
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.05, max_margin=0.1)
+    assert min(len(baseline.tied_times) for baseline in fit.rounds[-1].baselines) >= 60
+
+
+def test_narrow_peak_of_exact_times_is_not_tied():
+    def draw_times(rng, count):
+        peak_times = np.where(rng.random(count) < 0.13, rng.normal(270, 3, count), np.inf)
+        return np.minimum(peak_times, rng.exponential(23_000, count))
+
+    fit = fit_null_effect(draw_times)
+
+    interval = fit.result.effects[0].combined
+    assert interval.lower < 1 < interval.upper
+    assert all(len(baseline.tied_times) == 1 for baseline in fit.rounds[-1].baselines)
+
+
+@mark_open_bug("the horizon counts as a tied time, although it has no events")
+def test_events_at_one_early_visit_give_no_effect():
+    fit = fit_null_effect(lambda rng, count: np.where(rng.random(count) < 0.2, 365.0, np.inf))
+
+    interval = fit.result.effects[0].combined
+    check_promise(interval.lower < 1 < interval.upper, str(interval))
+
+
+@mark_open_bug("a stored fit does not show whether its times were tied")
+def test_hazard_ratio_of_code_version_4_with_tied_times_is_not_shown():
+    def draw_columns(rng):
+        drug = draw_binary(rng, -0.6)
+        times = np.ceil(rng.exponential(20, ROW_COUNT))
+        ends = np.ceil(rng.uniform(0, np.where(drug, 4, 10))).clip(0, 5)
+        return {"drug": drug, "death": times <= ends, "years": np.minimum(times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "years", 5.0)])
+    [plan] = study.plan_fits("drug", "death")
+    cohorts = tuple(replace(cohort, first_time=UNSET) for cohort in plan.cohorts)
+    fit = run_fit(replace(plan, code_version=4, cohorts=cohorts), study.sites)
+    assert fit.result.effects[0].combined.lower > 1
+
+    effects = FittedEffects([fit], study.roster, ()).list_effects(plan.estimand.question)
+
+    check_promise(not effects, "the biased fit is shown")

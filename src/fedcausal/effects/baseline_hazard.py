@@ -44,9 +44,11 @@ class Baseline(msgspec.Struct, frozen=True):
     knots: tuple[float, ...]
     # The time terms of higher degrees are 0, so a site omits them.
     degree: int = _DEGREE_INCREMENT
-    # Ascending. All records up to the first of these times are tied. If there are more, the hazard is 0
-    # between them, and otherwise the later times are continuous. Unset before code version 5.
+    # Ascending. All records up to the first of these times are tied. If there are more, only
+    # `untied_share` lies between them. Otherwise the later times are continuous. Unset before code version 5.
     tied_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
+    # The share of the hazard from one tied time up to the next that lies before the latter. Unset if it is 0.
+    untied_share: float | msgspec.UnsetType = msgspec.UNSET
     # Set in the first Newton round only, whose last time terms are those of `_list_probes`: the ascending
     # times that many records share. They are tied if the events share them too.
     shared_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
@@ -96,8 +98,15 @@ def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
     # A record that is censored between two tied times was last at risk at the earlier one.
     widths = np.minimum(0.6 * np.diff(ties), _MAX_STEP_WIDTH * ties[-1])
     steps = np.column_stack([ties[1:] - widths, ties[1:] - widths / 2]).ravel()
-    values = np.interp(ties, baseline.knots, _KNOT_VALUES).round(9).repeat(2)
+    starts, ends = _list_tied_intervals(baseline)
+    values = np.append(np.column_stack([starts, ends]).ravel()[1:], ends[-1]).round(9)
     return (first, *_round_knots(steps), baseline.tied_times[-1]), values
+
+
+def _list_tied_intervals(baseline: Baseline) -> tuple[Array, Array]:
+    """Return the cumulative hazard just before each tied time, and at it."""
+    ends = np.interp(baseline.tied_times or (), baseline.knots, _KNOT_VALUES)
+    return np.append(0.0, ends[:-1] + (baseline.untied_share or 0.0) * np.diff(ends)), ends
 
 
 def _list_probes(time_name: str, baseline: Baseline) -> list[Spline]:
@@ -117,15 +126,21 @@ def build_wave(baseline: Baseline) -> tuple[tuple[float, ...], tuple[float, ...]
     first_time, end = baseline.tied_times[0], baseline.knots[-1]
     peaks = np.array([first_time, *baseline.shared_times, end])
     widths = np.minimum(0.45 * np.diff(peaks), _MAX_WAVE_WIDTH * end)
-    knots = np.column_stack([peaks[:-1] + widths, peaks[1:] - widths, peaks[1:]]).ravel()
-    return (first_time, *_round_knots(knots)), (0.0, *(-1.0, -1.0, 1.0) * len(widths))
+    # The peaks are flat, so that the error of a shared time does not count its events as untied.
+    tops = np.minimum(0.4 * widths, _MAX_STEP_WIDTH / 2 * end)
+    starts, stops = peaks[:-1], peaks[1:]
+    knots = np.column_stack([starts + tops, starts + widths, stops - widths, stops - tops]).ravel()
+    values = (1.0, -1.0, -1.0, 1.0) * len(widths)
+    return (first_time, *_round_knots(knots[1:]), end), (0.0, *values[1:], 1.0)
 
 
-def tie_times(baseline: Baseline) -> Baseline:
+def tie_times(baseline: Baseline, untied_share: float) -> Baseline:
     """Tie the baseline's shared times."""
     assert baseline.tied_times and baseline.shared_times
     tied_times = (baseline.tied_times[0], *baseline.shared_times, baseline.knots[-1])
-    return _limit_degree(replace(baseline, tied_times=tied_times))
+    return _limit_degree(
+        replace(baseline, tied_times=tied_times, untied_share=round(untied_share, 3) or msgspec.UNSET)
+    )
 
 
 def raise_first_hazard(baseline: Baseline, first_value: float) -> Baseline:
@@ -178,12 +193,12 @@ def _scale_hazard(baseline: Baseline, factors: Array, degree: int) -> Baseline:
         index = int(np.searchsorted(_KNOT_VALUES, value + 1e-3).clip(1, len(knots) - 1))
         slope = (knots[index] - time) / (_KNOT_VALUES[index] - value)
         knots[:index] = time + slope * (_KNOT_VALUES[:index] - value)
-    return _limit_degree(Baseline(_round_knots(knots), degree, baseline.tied_times))
+    return _limit_degree(Baseline(_round_knots(knots), degree, baseline.tied_times, baseline.untied_share))
 
 
 def _limit_degree(baseline: Baseline) -> Baseline:
     """A polynomial on n times has at most the degree n - 1, and the first tied time may have no records."""
-    if (count := len(baseline.tied_times or ())) < 2:
+    if (count := len(baseline.tied_times or ())) < 2 or baseline.untied_share:
         return baseline
     return replace(baseline, degree=min(baseline.degree, count - 2))
 
@@ -238,8 +253,10 @@ def convert_equations(
 
 def _move_to_ties(baseline: Baseline, cumulative_hazards: Array) -> Array:
     """Replace each value that lies in the interval of a tied time by the end of that interval."""
-    ends = np.append(np.interp(baseline.tied_times or (), baseline.knots, _KNOT_VALUES), 0.0)
-    return np.maximum(ends[np.searchsorted(ends[:-1], cumulative_hazards)], cumulative_hazards)
+    starts, ends = _list_tied_intervals(baseline)
+    indices = np.searchsorted(ends, cumulative_hazards)
+    is_tied = cumulative_hazards >= np.append(starts[: len(ends)], np.inf)[indices]
+    return np.where(is_tied, np.append(ends, 0.0)[indices], cumulative_hazards)
 
 
 def _average_from_zero(values: Array, ends: Array) -> Array:

@@ -7,15 +7,22 @@ import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedcausal.effects.baseline_hazard import Baseline, build_wave, raise_first_hazard, tie_times
 from fedcausal.effects.equations import CohortSums
 from fedcausal.effects.fit_records import FitPlan
+from fedcausal.effects.meta_analysis import Array
 
-_MIN_Z_SCORE = 4.0
+_MIN_Z_SCORE, _MIN_UNTIED_Z_SCORE = 4.0, 3.0
 # Of the events after the first tied time: the share on the shared times, above which those are tied.
 _MIN_TIED_SHARE = 0.5
 _MIN_PRIOR_SHARE = 0.001
+# Of the longest interval between regularly spaced times to the shortest.
+_MAX_GAP_RATIO = 1.5
+# Irregularly spaced times stay untied above this share of events between them. The second share is for over
+# `_MAX_PEAK_COUNT` times, which are usually visits, of which the spectrum can miss the small ones.
+_MAX_PEAK_COUNT, _MAX_IGNORED_SHARES = 2, (0.15, 0.35)
 # Of the events. The polynomials follow a smaller excess at the first tied time.
 _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 # A cohort has the share of all cohorts, unless its own differs by this many deviations of its noise.
@@ -48,10 +55,40 @@ def tie_shared_times(
     # The share of all events is the prior, which decides for a noisy or absent cohort.
     share = np.clip(share, _MIN_PRIOR_SHARE, 1 - _MIN_PRIOR_SHARE)
     log_ratios = counts * (tied_counts - _MIN_TIED_SHARE * counts) / variances.clip(1e-9)
+    is_tied = log_ratios + math.log(share / (1 - share)) > 0
+    untied_shares = _estimate_untied_shares(counts - tied_counts, variances, counts, is_tied).tolist()
     return tuple(
-        tie_times(baseline) if baseline.shared_times and log_odds > 0 else baseline
-        for baseline, log_odds in zip(baselines, log_ratios + math.log(share / (1 - share)), strict=True)
+        _tie_cohort_times(baseline, untied_shares[index]) if is_tied[index] else baseline
+        for index, baseline in enumerate(baselines)
     )
+
+
+def _tie_cohort_times(baseline: Baseline, untied_share: float) -> Baseline:
+    """One `untied_share` suits all intervals only at a regular spacing.
+
+    Other times with many events between them stay untied: they can be peaks of a continuous hazard.
+    """
+    if not baseline.shared_times:
+        return baseline
+    gaps = np.diff([0.0, *baseline.shared_times, baseline.knots[-1]])
+    if gaps.max() < _MAX_GAP_RATIO * gaps[:-1].min():
+        return tie_times(baseline, untied_share)
+    max_share = _MAX_IGNORED_SHARES[len(baseline.shared_times) > _MAX_PEAK_COUNT]
+    return baseline if untied_share > max_share else tie_times(baseline, 0.0)
+
+
+def _estimate_untied_shares(
+    untied_counts: Array, variances: Array, counts: Array, is_tied: NDArray[np.bool_]
+) -> Array:
+    """Return each cohort's share of events between its shared times, or 0 unless that is significant.
+
+    It is the share of all cohorts with `is_tied`, as far as the noise on the cohort's own share allows.
+    """
+    total, variance, count = (item[is_tied].sum() for item in (untied_counts, variances, counts))
+    pooled_share = total / max(count, 1.0) * (total > _MIN_UNTIED_Z_SCORE * math.sqrt(variance))
+    margins = _MIN_UNTIED_Z_SCORE * np.sqrt(variances)
+    shares = np.clip(pooled_share * counts, untied_counts - margins, untied_counts + margins) / counts.clip(1)
+    return np.where(counts > 0, shares, pooled_share).clip(0, _MIN_TIED_SHARE)
 
 
 def raise_first_hazards(

@@ -33,6 +33,10 @@ _MIN_PEAK_Z_SCORE, _MIN_LATTICE_Z_SCORE, _MIN_EMPTY_Z_SCORE = 5.0, 4.5, 3.0
 # Shares of the records: of one time, of one that would dominate a lattice's sum, and of a whole lattice.
 _MIN_PEAK_SHARE, _LARGE_PEAK_SHARE, _MIN_LATTICE_SHARE = 0.005, 0.1, 0.01
 _MAX_EMPTY_SHARE = 0.002
+# Of a lattice's sum. A position with a larger share is a single peak, and no evidence of the others.
+_MAX_DOMINANT_SHARE = 0.7
+# If most times have records: the least expected count of one, relative to the mean. Late ones have few.
+_MIN_COUNT_RATIO = 0.3
 # Of the period to the longest follow-up. It gives the horizon another phase than time 0.
 PERIOD_RATIO = 1.03
 # The tested numbers of equal intervals in the period.
@@ -88,7 +92,10 @@ def find_shared_times(
     positions, first_count = _find_positions(pooled)
     if len(positions):
         counts, _ = _smooth_counts(pooled, positions)
-        positions = positions[~_find_empty_positions(pooled, positions, counts.mean())]
+        is_empty = _find_empty_positions(pooled, positions, counts.mean())
+        if is_empty.mean() < 0.5:
+            is_empty = _find_empty_positions(pooled, positions, _MIN_COUNT_RATIO * counts.mean())
+        positions = positions[~is_empty]
     shares = _smooth_counts(pooled, positions)[0] / pooled.record_count
     times = [
         period * positions[~_find_empty_positions(own, positions, shares * own.record_count)]
@@ -114,10 +121,12 @@ def _find_positions(spectrum: Spectrum) -> tuple[Array, float]:
     counts, lattice, best_z_score = _invert_sums(sums), np.empty(0), _MIN_LATTICE_Z_SCORE
     for size in _LATTICE_SIZES.tolist():
         candidate = np.arange(1, size * (1 - _MIN_DISTANCE)) / size
-        total = counts[np.rint(candidate * _POSITION_COUNT).astype(np.intp)].sum()
+        own_counts = counts[np.rint(candidate * _POSITION_COUNT).astype(np.intp)]
+        total = own_counts.sum()
         z_score = total / max(deviation * math.sqrt(len(candidate)), 1e-9)
         if z_score > best_z_score and total > _MIN_LATTICE_SHARE * spectrum.record_count:
-            lattice, best_z_score = candidate, z_score
+            is_dominant = own_counts > _MAX_DOMINANT_SHARE * total
+            lattice, best_z_score = candidate[is_dominant] if is_dominant.any() else candidate, z_score
     positions, peaks = [0.0, 1.0], [*large_peaks, *small_peaks]
     for position in (*dict(large_peaks), *lattice.tolist(), *dict(small_peaks)):
         if min(abs(position - other) for other in positions) > _MIN_DISTANCE:
