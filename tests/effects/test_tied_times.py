@@ -5,7 +5,10 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from fedcausal.effects.estimator import EffectEstimator
 from fedcausal.effects.fit import run_fit
+from fedcausal.effects.planning import prepare_fits
+from fedcausal.effects.results import EffectRefusedError
 from fedcausal.effects.stored_effects import FittedEffects
 from fedcausal.protocol.dictionary import FollowUp
 from tests.support.effect_studies import ROW_COUNT, check_estimate, create_study, draw_binary
@@ -131,8 +134,7 @@ def test_events_at_one_early_visit_give_no_effect():
     check_promise(interval.lower < 1 < interval.upper, str(interval))
 
 
-@mark_open_bug("a stored fit does not show whether its times were tied")
-def test_hazard_ratio_of_code_version_4_with_tied_times_is_not_shown():
+def test_hazard_ratio_of_code_version_4_is_shown_only_on_an_earlier_graph():
     def draw_columns(rng):
         drug = draw_binary(rng, -0.6)
         times = np.ceil(rng.exponential(20, ROW_COUNT))
@@ -145,6 +147,10 @@ def test_hazard_ratio_of_code_version_4_with_tied_times_is_not_shown():
     fit = run_fit(replace(plan, code_version=4, cohorts=cohorts), study.sites)
     assert fit.result.effects[0].combined.lower > 1
 
-    effects = FittedEffects([fit], study.roster, ()).list_effects(plan.estimand.question)
-
-    check_promise(not effects, "the biased fit is shown")
+    question = plan.estimand.question
+    assert FittedEffects([fit], study.roster, ()).list_effects(question) == list(fit.result.effects)
+    estimator = EffectEstimator(study.roster, study.sites, fits=[fit])
+    with pytest.raises(EffectRefusedError, match=r"0\.11\.0 or earlier.*tied"):
+        estimator.estimate_effects(question)
+    [replacement] = prepare_fits(estimator.consortium, [question], study.budgets, estimator.fits)
+    check_estimate(run_fit(replacement.plan, study.sites).result.effects[0], 0.0, 0.03, 0.06)

@@ -1,4 +1,4 @@
-"""Finds the fits of release 0.10.0 or earlier that counted suppressed levels as other levels."""
+"""Finds the fits of earlier releases that counted suppressed levels as others, or ignored tied times."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,7 +8,12 @@ from fedcausal.effects.fit_records import FitPlan, ModelCohort
 from fedcausal.protocol.dictionary import Dictionary, Variable
 from fedcausal.protocol.family_queries import Levels
 
-_FIRST_FILTERING_CODE_VERSION = 4
+_FIRST_FILTERING_CODE_VERSION, _FIRST_TYING_CODE_VERSION = 4, 5
+
+
+def ignores_tied_times(plan: FitPlan) -> bool:
+    """Return whether `plan` estimates a baseline hazard as if no times were tied. No answer shows any."""
+    return plan.code_version < _FIRST_TYING_CODE_VERSION and bool(plan.family.time_term_indices)
 
 
 def list_merged_regressors(plan: FitPlan, dictionary: Dictionary, consortium: Consortium | None) -> list[str]:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from fedcausal.effects import wording
 from fedcausal.effects.cohorts import Consortium
 from fedcausal.effects.fit_records import Fit, select_fits
-from fedcausal.effects.outdated_fits import list_merged_regressors
+from fedcausal.effects.outdated_fits import ignores_tied_times, list_merged_regressors
 from fedcausal.effects.proportional_odds import combine_cuts
 from fedcausal.effects.results import AbsentSite, Effect, EffectQuestion
 from fedcausal.protocol.roster import Roster
@@ -17,6 +17,7 @@ class FittedEffects:
     """The stored fits that apply to a roster, except those that `list_merged_regressors` shows to be biased.
 
     Their effects need no answer. `consortium` is that of `roster`, if this release can read its marginals.
+    The roster then allows a new fit, so a fit that `ignores_tied_times` is omitted too.
     """
 
     def __init__(
@@ -32,6 +33,8 @@ class FittedEffects:
         for fit in (fit for fit in fits if fit.plan.applies_to(roster, withheld_sites)):
             if names := list_merged_regressors(fit.plan, roster.dictionary, consortium):
                 self.omissions[fit.plan.estimand.question] = wording.describe_outdated_fit(names)
+            elif consortium is not None and ignores_tied_times(fit.plan):
+                self.omissions[fit.plan.estimand.question] = wording.describe_untied_fit()
             else:
                 self.fits.append(fit)
         self.questions = list(dict.fromkeys(fit.plan.estimand.question for fit in self.fits))

@@ -120,6 +120,13 @@ def describe_own_limits(name: str) -> str:
     )
 
 
+def describe_untied_fit() -> str:
+    return (
+        "the stored fit is from release 0.11.0 or earlier, and is biased if follow-up times are tied; "
+        "`effect --fit` replaces it, and the graph that it was fitted on still shows it"
+    )
+
+
 def describe_outdated_fit(names: Sequence[str]) -> str:
     return (
         f"the stored fit is from release 0.10.0 or earlier, and may have counted rare levels of "
