@@ -14,7 +14,9 @@ from tests.coordinator.test_audit import run_audit, send_request
 
 @pytest.fixture
 def cluster(tmp_path, monkeypatch):
-    """Only a handover copies blocks."""
+    """Only a handover copies blocks. A peer that is slow on a busy machine still gets one."""
+    monkeypatch.setattr(copying, "_list_reachable_peers", lambda node: set(node.store.get_member_urls()))
+    monkeypatch.setattr(copying, "_RESPONSE_TIMEOUT", TIMEOUT)
     monkeypatch.setattr(copying, "COPY_INTERVAL", 100 * TIMEOUT)
     monkeypatch.setattr(copying, "_HANDOVER_TIMEOUT", TIMEOUT)
     with Cluster(tmp_path, DICTIONARY, replica_count=3) as cluster:
@@ -45,15 +47,21 @@ def test_trail_keeps_the_reads_and_the_removal_of_a_running_replica(cluster):
 
 
 def test_replica_serves_no_audited_read_until_its_handover_ends(cluster, monkeypatch):
+    def request_handover():
+        """`copy_final_blocks` only logs a transport error."""
+        cluster.run_coroutine(copying.copy_final_blocks(peer, follower_id))
+        return cluster.nodes[follower_id].audit_trail.is_handing_over
+
     monkeypatch.setattr(trail, "_HANDOVER_DURATION", 100 * TIMEOUT)
     follower_id = find_follower_id(cluster)
-    cluster.run_coroutine(copying.copy_final_blocks(cluster.nodes[cluster.find_leader_id()], follower_id))
+    peer = cluster.nodes[min(cluster.nodes.keys() - {follower_id})]
+    wait_until(request_handover)
     with pytest.raises(UnavailableError, match="being stopped or removed"):
         api.LIST_SEARCHES.call(cluster.connect_to(follower_id), api.SearchListRequest())
     assert api.GET_HEALTH.call(cluster.connect_to(follower_id)).replica_id == follower_id
 
     monkeypatch.setattr(trail, "_HANDOVER_DURATION", 0.0)
-    cluster.run_coroutine(copying.copy_final_blocks(cluster.nodes[cluster.find_leader_id()], follower_id))
+    wait_until(lambda: not request_handover())
     assert api.LIST_SEARCHES.call(cluster.connect_to(follower_id, TIMEOUT), api.SearchListRequest()) == []
 
 
