@@ -7,7 +7,7 @@ The workload now lists the fits again after the final search, and waits for them
 
 **P10: "rests on last year's export".** The correcting steward froze the new year's export while the site was down, and then the export in service again, which cancelled the refresh.
 That site stayed due, so the others [waited for it](../../docs/rosters.md#the-query-plan) during the year's first 14 days, as the graph's notes said.
-The rule now accepts a previous export only if that steward cancelled the refresh, the site's offers are still due, and the graph states the waiting export. The recorded history then has no P10 violation, and the planted one is still detected.
+The rule now accepts a previous export only if that steward cancelled the refresh, the site's offers are still due, and the graph states the waiting export. The recorded history then has no P10 violation, and the planted one is still detected. `tests/checker/test_next_exports.py` plants a violation for each condition.
 
 **P5: the final search excluded a "withdrawn" site** (`combined`, seed 29101). The steward had approved again while the site's service was down. The search was submitted 0.4 s before the restarted service sent that approval.
 The workload now waits for the approval, for at most the final search's `site_timeout`. The rule is unchanged, so an approval that never arrives is still a violation.

@@ -77,11 +77,42 @@ def test_site_that_joins_under_the_proposal_is_not_in_the_earlier_quorum(
     cluster, create_site, sites, first_roster
 ):
     start_sites(joiners := [create_site(create_table(index)) for index in range(2)])
-    search_id = cluster.submit_search()
-    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
-    status = cluster.get_status(search_id)
+    status = wait_for_outcome(cluster)
     reasons = {site.name: site.reason for site in status.excluded_sites}
     assert len(status.sites) == 5 and [reasons[site.name] for site in joiners] == ["not_approved"] * 2
+
+
+def move_without_previous_export(sites):
+    for index, site in enumerate(sites):
+        site.dictionary_digests[compute_dictionary_digest(REDUCED_DICTIONARY)] = None
+        site.set_tables(create_table(index, 9000))
+        site.send_offer()
+
+
+def wait_for_outcome(cluster):
+    search_id = cluster.submit_search()
+    wait_until(lambda: cluster.get_status(search_id).state in ("paused", "published"))
+    return cluster.get_status(search_id)
+
+
+def test_new_site_that_has_moved_before_its_first_answer_is_not_in_the_earlier_quorum(
+    cluster, create_site, sites, first_roster
+):
+    start_sites(joiners := [create_site(create_table(index)) for index in range(2)])
+    move_without_previous_export(joiners)
+    status = wait_for_outcome(cluster)
+    assert (status.state, len(status.sites)) == ("published", 5)
+
+
+@pytest.mark.parametrize(("has_withdrawn", "expected"), [(True, "published"), (False, "paused")])
+def test_site_that_has_moved_leaves_the_earlier_quorum_only_if_it_rejoins(
+    cluster, sites, first_roster, has_withdrawn, expected
+):
+    for site in sites[:2] if has_withdrawn else ():
+        site.send_offer("withdrawn")
+    cluster.wait_for_graph(cluster.submit_search())
+    move_without_previous_export(sites[:2])
+    assert wait_for_outcome(cluster).state == expected
 
 
 def test_site_of_the_official_graph_counts_without_its_earlier_approval(cluster, sites, first_roster):

@@ -2,13 +2,15 @@
 
 import pytest
 
+from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.protocol.dictionary import Variable, build_dictionary
 from testbed.calendar import set_date
 from tests.site import test_calendar_commands
 from tests.site.test_calendar_commands import run_command
 from tests.site.test_steward_commands import write_export
-from tests.support.site_harness import DICTIONARY, generate_columns
-from tests.support.site_steps import restart_site
+from tests.support.open_bugs import check_promise, mark_open_bug
+from tests.support.site_harness import DICTIONARY, SEARCH_QUERIES, generate_columns
+from tests.support.site_steps import pay_for_offer, restart_site
 
 site, approved_site = test_calendar_commands.site, test_calendar_commands.approved_site
 paid_site = test_calendar_commands.paid_site
@@ -69,3 +71,65 @@ def test_retracted_addition_to_the_new_export_keeps_the_previous_one(
     run_command("snapshot", paid_site.path, write_export(tmp_path / "added.csv", 10_000, row_count), "--add")
     run_command("retract", paid_site.path, tmp_path / "added.csv", "--yes")
     assert len(expected) == 2 and restart_site(paid_site, coordinator).exports == expected
+
+
+def add_paid_patients(site, coordinator, path):
+    write_export(path, 10_000, 3000, urea=generate_columns(3, 3000)["age"])
+    run_command("snapshot", site.path, path, "--add")
+    assert len(restart_site(site, coordinator).cohorts) == 2
+    pay_for_offer(site, coordinator, SEARCH_QUERIES)
+
+
+def list_cohort_counts(site, coordinator):
+    return [len(export.cohorts) for export in restart_site(site, coordinator).exports]
+
+
+def test_retracted_addition_of_both_exports_keeps_the_previous_full_export(paid_site, coordinator, tmp_path):
+    move_to_proposal(paid_site, coordinator, tmp_path / "new.csv")
+    add_paid_patients(paid_site, coordinator, path := tmp_path / "added.csv")
+    set_date("2031-01-20")
+    assert list_cohort_counts(paid_site, coordinator) == [2, 2]
+    run_command("retract", paid_site.path, path, "--yes")
+    assert list_cohort_counts(paid_site, coordinator) == [1, 1]
+
+
+@pytest.mark.parametrize("file_name", ["added.csv", "other.csv"])
+@pytest.mark.parametrize(("first_id", "expected"), [(10_000, [1, 1]), (20_000, [1, 2])])
+def test_retraction_covers_the_previous_addition_of_the_same_patients(
+    paid_site, coordinator, tmp_path, file_name, first_id, expected
+):
+    add_paid_patients(paid_site, coordinator, tmp_path / "added.csv")
+    set_date("2031-01-20")
+    coordinator.dictionary = RENAMED_DICTIONARY
+    path = write_export(tmp_path / "new.csv", 1, urea=generate_columns(2, 6000)["age"])
+    run_command("snapshot", paid_site.path, path, "--replace")
+    path = write_export(tmp_path / file_name, first_id, 3000, urea=generate_columns(3, 3000)["age"])
+    run_command("snapshot", paid_site.path, path, "--add")
+    assert list_cohort_counts(paid_site, coordinator) == [2, 2]
+    run_command("retract", paid_site.path, path, "--yes")
+    assert list_cohort_counts(paid_site, coordinator) == expected
+
+
+def test_dropped_variable_that_returns_with_another_type_needs_no_new_export(
+    moved_site, coordinator, tmp_path
+):
+    restart_site(moved_site, coordinator)
+    coordinator.dictionary = build_dictionary([*RENAMED_DICTIONARY.variables, Variable("crp", "binary")])
+    run_command("approve", moved_site.path, "--yes")
+    offer = restart_site(moved_site, coordinator)
+    assert compute_dictionary_digest(coordinator.dictionary) in offer.dictionary_digests
+    assert [export.is_defined_by(coordinator.dictionary) for export in offer.exports] == [True, False]
+    path = write_export(tmp_path / "next.csv", 2, urea=generate_columns(3, 6000)["age"], crp=[0, 1] * 3000)
+    assert "changed the definition of crp" in run_command("snapshot", moved_site.path, path)
+    assert restart_site(moved_site, coordinator).exports == offer.exports
+
+
+@mark_open_bug("the retraction of a full export also discards the previous one")
+def test_correction_of_the_new_export_keeps_the_previous_one(moved_site, coordinator, tmp_path):
+    expected = restart_site(moved_site, coordinator).previous_export
+    run_command("retract", moved_site.path, tmp_path / "new.csv", "--yes")
+    path = write_export(tmp_path / "corrected.csv", 2, urea=generate_columns(3, 6000)["age"])
+    run_command("snapshot", moved_site.path, path)
+    offer = restart_site(moved_site, coordinator)
+    assert expected and offer.cohorts
+    check_promise(offer.previous_export == expected, "no export serves the earlier dictionary")

@@ -1,10 +1,12 @@
 """The first search in a population publishes while a site with 70% of the offered records is down.
 
+`--variant restriction`: its steward also withholds the evidence meanwhile, which empties its offer.
 In the control, the same search is of all records.
 """
 
 import nightly_harness
 from nightly_harness import (
+    ARGUMENTS,
     IS_CONTROL,
     Cluster,
     create_generator,
@@ -29,7 +31,11 @@ def check_scenario():
         cluster.run_command("population", "define", "women", "--where", "female = 1")
         options = "--yes", "--population", "women"
         cluster.run_for_sites(lambda name: cluster.run_command("site", "approve", name, *options), ROW_COUNTS)
+        if ARGUMENTS.variant == "restriction":
+            cluster.assess_search([])
         cluster.stop_process("site_1")
+        if ARGUMENTS.variant == "restriction":
+            cluster.run_command("site", "approve", "site_1", "--yes", "--no-evidence")
         path = f"/v1/searches/{cluster.submit_search(**({} if IS_CONTROL else {'population': 'women'}))}"
         wait_until(lambda: cluster.call_api("GET", path)["state"] not in ("queued", "running"), 120)
         status = cluster.call_api("GET", path)

@@ -120,33 +120,53 @@ class QuorumCheck:
         return exclusions
 
     async def _has_joined_after(self, name: str, dictionary: Dictionary) -> bool:
-        """Return whether the site is new, and has approved the proposed dictionary but not `dictionary`.
+        """Return whether the site is new, and can serve the proposed dictionary but not `dictionary`.
 
-        No command approves an earlier dictionary, so that one's quorum cannot wait for the site.
+        No command approves an earlier dictionary or freezes an export under it, so that one's quorum cannot
+        wait for the site.
         """
-        if (offer_state := self._store.state.sites[name].offer) is None:
+        state = self._store.state
+        if (offer_state := state.sites[name].offer) is None or not self._is_new_site(name):
             return False
         offer = await self._store.read_offer(offer_state.digest)
-        return (
-            bool(offer.dictionary_digests)
-            and compute_dictionary_digest(dictionary) not in offer.dictionary_digests
-            and await self._store.has_approved(offer, self._store.state.dictionary_digest)
-            and not any(name in item.status.sites for item in self._store.state.iterate_official_searches())
-        )
+        if not (offer.dictionary_digests and await self._store.has_approved(offer, state.dictionary_digest)):
+            return False
+        if compute_dictionary_digest(dictionary) not in offer.dictionary_digests:
+            return True
+        exports = offer.select_population(self._history.population_name).exports
+        if not exports or any(export.is_defined_by(dictionary) for export in exports):
+            return False
+        return offer.exports[0].is_defined_by(await self._store.read_dictionary(state.dictionary_digest))
+
+    def _is_new_site(self, name: str) -> bool:
+        """Return whether no official graph has used the site since it joined, or since one found it gone."""
+        for search in self._store.state.iterate_official_searches():
+            if name in search.status.sites:
+                return False
+            excluded = search.status.excluded_sites
+            if any(site.name == name and site.reason in ("withdrawn", "revoked") for site in excluded):
+                break
+        return True
 
     async def _estimate_population_count(self, name: str, available: Sequence[RosterSite]) -> int | None:
-        """Assume that the population has the same share of the site's offered records as of `available`."""
+        """Assume that the population has the same share of the site's records as of `available`.
+
+        An empty offer, as during a recovery, does not show whether the steward has approved the population.
+        """
         offers = {
             key: await self._store.read_offer(offer_state.digest)
             for key in (name, *(site.name for site in available))
             if (offer_state := self._store.state.sites[key].offer)
         }
-        offer = offers.pop(name, None)
+        offer, record_count = offers.pop(name, None), 0
+        if not (offer and offer.cohorts):
+            last = await self._history.find_last_roster_site(name, is_of_all_records=True)
+            record_count = last.noisy_record_count if last else 0
+        elif offer.select_population(self._history.population_name).cohorts:
+            record_count = offer.noisy_record_count
         total_count = sum(item.noisy_record_count for item in offers.values())
-        if not (offer and total_count and offer.select_population(self._history.population_name).cohorts):
-            return None
         population_count = sum(site.noisy_record_count for site in available)
-        return offer.noisy_record_count * population_count // total_count or None
+        return (total_count and record_count * population_count // total_count) or None
 
     async def _read_official_shares(self) -> dict[str, SiteShare]:
         """These stand in for an empty roster as submitted, of which any one site would be a quorum."""

@@ -28,15 +28,18 @@ class SiteHistory:
         self._measured_names: dict[tuple[str, str], frozenset[str]] = {}
 
     async def find_last_roster_site(
-        self, name: str, max_cohort_number: float = math.inf
+        self, name: str, max_cohort_number: float = math.inf, *, is_of_all_records: bool = False
     ) -> RosterSite | None:
-        """Return the site as the newest search used it that has none of its cohorts after that number."""
-        state = self._store.state
+        """Return the site as the newest search used it that has none of its cohorts after that number.
+
+        That search is of this population, or with `is_of_all_records` of no population.
+        """
+        state, population_name = self._store.state, "" if is_of_all_records else self.population_name
         statuses = (search.status for search in reversed(state.searches.values()))
         versions = [item.roster_version for item in statuses if item.roster_version and name in item.sites]
         # A roster outlasts the archiving of its searches.
         versions += [key for key, roster in reversed(state.rosters.items()) if name in roster.cohort_ranges]
-        versions = [key for key in versions if state.rosters[key].population_name == self.population_name]
+        versions = [key for key in versions if state.rosters[key].population_name == population_name]
         version = next(
             (key for key in versions if state.rosters[key].cohort_ranges[name][1] <= max_cohort_number), None
         )

@@ -1,11 +1,11 @@
 """A retraction names records, and covers every copy of them: in service, waiting or previous. No I/O."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.site.lifecycle.state import CohortEntry, Retraction, SiteConfig, Snapshot
+from fedcausal.site.lifecycle.state import CohortEntry, Export, Retraction, SiteConfig, Snapshot
 
 
 def list_retractable_snapshots(config: SiteConfig) -> list[Snapshot]:
@@ -71,7 +71,7 @@ def adopt_retractions(config: SiteConfig, other: SiteConfig) -> SiteConfig:
     return replace(_remove_entries(config, copies), retractions=(*config.retractions, *unknown))
 
 
-def _remove_entries(config: SiteConfig, entries: Iterable[CohortEntry]) -> SiteConfig:
+def _remove_entries(config: SiteConfig, entries: Collection[CohortEntry]) -> SiteConfig:
     names = {entry.directory_name for entry in entries}
 
     def list_indices(snapshot: Snapshot) -> list[int]:
@@ -87,6 +87,25 @@ def _remove_entries(config: SiteConfig, entries: Iterable[CohortEntry]) -> SiteC
         # One of a release before 0.11.0 lists no entries, so it may have the retracted addition.
         if 0 in indices or not (config.previous_export and config.previous_export.snapshot.cohorts):
             config = replace(config, previous_export=None)
-    if config.previous_export and list_indices(config.previous_export.snapshot):
-        config = replace(config, previous_export=None)
+    if previous := config.previous_export:
+        config = replace(config, previous_export=_remove_previous_entries(previous, entries))
     return config
+
+
+def _remove_previous_entries(previous: Export, entries: Collection[CohortEntry]) -> Export | None:
+    """Its files are deleted, so an addition that was exported again is recognized by its patients alone.
+
+    Its cohorts do not list their entries, so all of its additions leave together.
+    """
+    full_entries, additions = previous.snapshot.cohorts[:1], previous.snapshot.cohorts[1:]
+    if {item.directory_name for item in entries} & {item.directory_name for item in full_entries}:
+        return None
+    if not any(
+        entry.directory_name == addition.directory_name or may_have_same_patients(entry, addition)
+        for entry in entries
+        for addition in additions
+    ):
+        return previous
+    return replace(
+        previous, snapshot=replace(previous.snapshot, cohorts=full_entries), cohorts=previous.cohorts[:1]
+    )

@@ -360,8 +360,13 @@ class SiteConfig(_Record, frozen=True):
         return {cohort.directory_name for snapshot in snapshots for cohort in snapshot.cohorts}
 
     def list_changed_variables(self, dictionary: Dictionary) -> list[str]:
-        """Return the approved names that `dictionary` defines otherwise. They need a new approval."""
+        """Return the approved names that `dictionary` defines otherwise. They need a new approval.
+
+        A name that only the previous export has counts once an export is frozen with its new definition.
+        """
         names = set(self.approval.variable_names if self.approval else ())
+        if snapshots := self.list_snapshots():
+            names.intersection_update(name for item in snapshots for name in item.dictionary.names)
         changed_names = {item.name for item in set(dictionary.variables).difference(self.approved_variables)}
         changed_names.update(item.name for item in set(dictionary.follow_ups) - set(self.approved_follow_ups))
         return sorted(names & changed_names)
