@@ -4,6 +4,7 @@ import pytest
 
 from fedcausal.api.site_messages import compute_dictionary_digest
 from fedcausal.protocol.dictionary import Variable, build_dictionary
+from fedcausal.site.lifecycle.retractions import adopt_retractions
 from testbed.calendar import set_date
 from tests.site import test_calendar_commands
 from tests.site.test_calendar_commands import run_command
@@ -103,11 +104,15 @@ def test_retraction_covers_the_previous_addition_of_the_same_patients(
     coordinator.dictionary = RENAMED_DICTIONARY
     path = write_export(tmp_path / "new.csv", 1, urea=generate_columns(2, 6000)["age"])
     run_command("snapshot", paid_site.path, path, "--replace")
+    restart_site(paid_site, coordinator)
+    restored_config = paid_site.directory.read_config()
     path = write_export(tmp_path / file_name, first_id, 3000, urea=generate_columns(3, 3000)["age"])
     run_command("snapshot", paid_site.path, path, "--add")
     assert list_cohort_counts(paid_site, coordinator) == [2, 2]
     run_command("retract", paid_site.path, path, "--yes")
     assert list_cohort_counts(paid_site, coordinator) == expected
+    merged_config = adopt_retractions(restored_config, paid_site.directory.read_config())
+    assert len(merged_config.previous_export.cohorts) == expected[1]
 
 
 def test_dropped_variable_that_returns_with_another_type_needs_no_new_export(

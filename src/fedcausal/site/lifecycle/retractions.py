@@ -68,7 +68,8 @@ def adopt_retractions(config: SiteConfig, other: SiteConfig) -> SiteConfig:
         if entry.directory_name not in kept_names
         if any(is_equal_copy(entry, item.entry) or is_same_file(entry, item.entry) for item in unknown)
     ]
-    return replace(_remove_entries(config, copies), retractions=(*config.retractions, *unknown))
+    entries = [*copies, *(item.entry for item in unknown)]
+    return replace(_remove_entries(config, entries), retractions=(*config.retractions, *unknown))
 
 
 def _remove_entries(config: SiteConfig, entries: Collection[CohortEntry]) -> SiteConfig:
