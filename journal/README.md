@@ -58,6 +58,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [fitted-effects](fitted-effects.md) | Fitted effects |
 | [frozen-format](frozen-format.md) | The format of a frozen cohort |
 | [full-size-of-0.11.0](full-size-of-0.11.0.md) | Release 0.11.0 at full size and at its limits |
+| [full-size-of-0.12.0](full-size-of-0.12.0.md) | Release 0.12.0 at full size, with downloads and reads |
 | [full-size](full-size.md) | The first user's full size |
 | [graph-layout](graph-layout.md) | Drawing 300 variables with hubs |
 | [hard-cases](hard-cases.md) | Hard cases of the family method |
@@ -114,6 +115,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [restore](restore.md) | What a restored cluster may believe |
 | [resumable-uploads](resumable-uploads.md) | Uploads on slow and shared links |
 | [review-of-loosened-checks](review-of-loosened-checks.md) | Review of the checks that were loosened after a failing run |
+| [manual-review](manual-review.md) | Where the manual and the product disagreed |
 | [reviews-of-0.7.0](reviews-of-0.7.0.md) | Independent reviews of release 0.7.0 |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading one replica and one site at a time |
 | [roster-life-cycle](roster-life-cycle.md) | Deciding when a site has failed |
