@@ -43,3 +43,14 @@ The links need 53 s. The new leader sent 1.1 GB and the other replica 0.7 GB, so
 
 **Reads.** 200 clients on four machines made 2,380, 1,310 and 2,199 reads a second in three runs of 12 s, with a p99 of 193, 446 and 201 ms. The slow run was not traced.
 Each machine had its own seed, so its ranks named other keys, and the merged count of differing responses means nothing. No machine's own count had any, and there was no error.
+
+## One machine, against 0.11.0
+
+`run` on `consortium` with 40 sites, 300 variables and 10 million rows, alternately, on 32 cores. Both find all 569 edges, 566 of them `adjacent`, and no false `adjacent` edge.
+
+| Release | Seconds | CPU seconds | Seconds that its cores waited for the host | False `unresolved` pairs |
+|---|---|---|---|---|
+| 0.11.0 | 33, 36, 33 | 425, 447, 432 | 12, 22, 7 | 18 |
+| 0.12.0 (6204cbd6) | 45, 38, 34 | 465, 459, 446 | 126, 42, 12 | 36 |
+
+So the fixes cost about 6% of the CPU time, and double this study's false `unresolved` pairs. The larger difference of the wall times follows the host's load.
