@@ -184,13 +184,39 @@ def test_edge_passes_no_independent_challenge_with_a_negligible_effect(effect, e
     assert evidence._shows_dependence(challenge) == expected
 
 
-@pytest.mark.parametrize("slopes", [(0.02,) * 4, (0.15, -0.15) * 2], ids=["weak", "opposite_signs"])
-def test_effect_that_the_pooled_matrix_misses_is_adjacent_if_the_moments_fit(slopes):
+def create_triangle_case(slopes):
+    """`slopes` has the effect of x on y at each site. A slope of -0.2 cancels the path through z."""
+
     def generate_columns(rng, row_count, site_index):
         z = rng.normal(size=row_count)
         x = add_noise(rng, 0.5 * z)
         return {"x": x, "y": add_noise(rng, 0.5 * z + slopes[site_index] * x), "z": z}
 
-    case = Case(generate_columns, "z>x z>y x>y")
+    return Case(generate_columns, "z>x z>y x>y")
+
+
+@pytest.mark.parametrize("slopes", [(0.02,) * 4, (0.15, -0.15) * 2], ids=["weak", "opposite_signs"])
+def test_effect_that_the_pooled_matrix_misses_is_adjacent_if_the_moments_fit(slopes):
+    case = create_triangle_case(slopes)
     row_count = 150_000 if slopes[0] < 0.1 else 20_000
     assert find_errors(case, search_case(case, (row_count,) * 4).graph) == {}
+
+
+@mark_open_bug("the sites with the negative slope show no dependence without adjustment")
+def test_opposite_effects_that_cancel_another_path_are_adjacent():
+    case = create_triangle_case((0.2, -0.2) * 2)
+    for seed in range(1, 5):
+        errors = find_errors(case, search_case(case, (20_000,) * 4, seed).graph)
+        assert errors.keys() <= {"unresolved"}
+        check_promise(not errors, f"seed {seed} gives {errors}")
+
+
+@mark_open_bug("the weaker season is within the noise of the profiles")
+def test_weak_season_in_a_sparse_variable_is_not_separated_from_its_date():
+    case = create_sparse_season_case()
+    for seed in (2, 5, 6, 9, 10, *range(11, 21)):
+        separations = search_case(case, (20_000,) * 3, seed).graph.separated
+        check_promise(
+            ("time", "y") not in {(item.x, item.y) for item in separations},
+            f"seed {seed} separates y from time",
+        )

@@ -8,6 +8,7 @@ from fedcausal.ingest.errors import DataError
 from fedcausal.ingest.sources.source import open_source
 from fedcausal.ingest.validation.missing_codes import check_missing_codes
 from fedcausal.protocol.dictionary_file import read_dictionary
+from tests.support.open_bugs import forbid_input_error, mark_open_bug
 
 ROW_COUNT = 5000
 
@@ -50,3 +51,12 @@ def test_censoring_after_a_calendar_period_is_accepted(tmp_path, shares_by_time)
 def test_code_in_a_follow_up_time_is_refused(tmp_path, shares_by_time, code):
     with pytest.raises(DataError, match=f"'days' has {code} in"):
         check_times(tmp_path, 1825, shares_by_time)
+
+
+@mark_open_bug("only a censoring time that most records share is exempt from the check for codes")
+@pytest.mark.parametrize(
+    "shares_by_time", [{365: 0.45, 730: 0.45}, {365: 0.3}], ids=["two_times", "minority"]
+)
+def test_censoring_time_of_under_half_of_the_records_is_accepted(tmp_path, shares_by_time):
+    with forbid_input_error("'days' has"):
+        assert check_times(tmp_path, 1825, shares_by_time) == ROW_COUNT
