@@ -1,6 +1,6 @@
 # Wrong claims that remain, and why
 
-Each of these known faults of release 0.10.0 was examined again. Each open one has an expected failure, except the wrong marks in small studies and the one for unheld sets.
+Each of these known faults of release 0.10.0 was examined again. Each open one has an expected failure, except the wrong marks in small studies.
 
 | Fault | State |
 |---|---|

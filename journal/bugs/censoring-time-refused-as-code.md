@@ -14,3 +14,5 @@ Two distant censoring times, or one that under half of the records have, still n
 **Cost.** An unconventional code, such as 5000 or 32767, in most rows of a follow-up time is read as a time.
 
 **Test.** `tests/ingest/test_censoring_time.py`.
+
+**Expected failure.** `test_censoring_time_of_under_half_of_the_records_is_accepted` in `tests/ingest/test_censoring_time.py`.

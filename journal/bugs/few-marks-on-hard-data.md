@@ -7,3 +7,4 @@ Known, and open. No fix was attempted, because neither states a false claim.
 **Cause.** A collider needs a separation that is precise beside its connector. Small sites, and sets that nearly fix a variable, give none. Each replicate searches all unresolved pairs again.
 
 **Tests.** Expected failures: `test_nearly_deterministic_chain_is_resolved` and `test_small_study_has_the_marks_of_a_hidden_confounder`.
+So are `test_small_study_with_a_hidden_cause_has_no_error`, `test_score_with_a_tied_median_has_no_error` and `test_dense_graph_has_few_unresolved_pairs`.

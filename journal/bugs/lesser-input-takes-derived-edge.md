@@ -20,3 +20,5 @@ In the other half, the test given both still shows an effect, or creatinine has 
 **Cost.** A true cause of the main input can lose its edge from a lesser input, if no test given both shows it.
 
 **Test.** `test_effect_of_egfr_and_creatinine_is_not_adjacent_to_sex` in `tests/accuracy/test_lesser_inputs.py`.
+
+**Expected failure.** `test_effect_of_bmi_and_weight_is_not_adjacent_to_height` in `tests/accuracy/test_open_false_edges.py`. Slopes of 0.25 and -0.2 give the false edge in 7 of 8 draws. The outcome is then `separated` from both of its causes, and most of those draws have wrong marks.

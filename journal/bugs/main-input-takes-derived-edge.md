@@ -24,3 +24,5 @@ Another 152 searches with 40 variables had no false edge of this kind before or 
 A lesser input of a score can still get its weak edge. The other six false edges have a common cause or a mediator that is rare, or that the order puts last.
 
 **Tests.** `test_effect_of_egfr_and_age_is_not_adjacent_to_creatinine`, `test_weak_effect_of_a_score_gives_its_main_input_no_edge` and the last two of `tests/accuracy/test_derived_rivals.py`.
+
+**Expected failure.** `test_weak_effect_of_a_score_gives_its_lesser_inputs_no_edge` in `tests/accuracy/test_open_false_edges.py`. Of 98 studies, 3 had such an edge, and 4 of 32 further draws of those three. In one of the 4, the main input had a false edge too.

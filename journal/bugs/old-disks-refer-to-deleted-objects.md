@@ -11,3 +11,5 @@
 **Cost.** Archived and expired data stays in the bucket for 30 more days, and for ever if the replica loses its disk in that time. A copy that is older than 30 days can still lack segments, which needs a restore.
 
 **Test.** `test_old_disks_find_the_objects_that_later_writes_dropped` and `test_retention_of_an_object_continues_after_a_restart` in `tests/replication/test_object_store.py`.
+
+**Expected failure.** `test_old_disk_reads_an_object_that_has_become_garbage` in `tests/replication/test_object_retention.py`. It passes after 29 days, and fails after 31.

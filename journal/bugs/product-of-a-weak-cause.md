@@ -23,6 +23,8 @@ In 26 of 30 such studies without any site difference, up to 6 pairs of effects w
 
 **Cost.** The plans change, and so their noise. Two clinical studies of 300 variables have 1,449 instead of 1,453 of 1,719 clear edges `adjacent`, and four of 120 have 1,240 instead of 1,242 of 1,454. That is too few draws to tell a cost from the noise.
 
-**Limit.** Six or more common causes have more than 10 products, and two or three can lose theirs to many strong causes of one end. Neither was measured.
+**Limit.** Six or more common causes have more than 10 products, and two or three can lose theirs to many strong causes of one end. With six to eight, 4 of 48 studies had false edges. The other case was not measured.
 
 **Test.** `tests/accuracy/test_shared_products.py`.
+
+**Expected failure.** `test_product_among_six_common_causes_gives_no_false_edge` in `tests/accuracy/test_open_false_edges.py`. It has 4 to 6 false edges in each of 6 draws.

@@ -12,3 +12,5 @@ A second test showed the same with two swapped levels of a categorical variable 
 **Cost.** Such a search takes about a sixth longer. After a wrong export, up to 6 of 27 true edges are `unresolved` until the next plan.
 
 **Test.** `tests/discovery/test_replaced_exports.py`.
+
+**Expected failure.** `test_correction_of_a_wrong_export_leaves_no_pair_unresolved` in `tests/discovery/test_replaced_exports.py`.

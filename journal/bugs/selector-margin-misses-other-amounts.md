@@ -23,3 +23,5 @@ Beyond 8 deviations, that effect must also be 0.5 to 3 times the predicted one. 
 **Open.** The edge stays if the amount's own slope is not detected. That happens if it is weak, or if the step between 0 and the subgroup is several deviations of the outcome.
 
 **Test.** `tests/accuracy/test_subgroup_amounts.py`, with an expected failure for the large step.
+
+**Expected failure.** `test_selector_keeps_an_edge_with_the_sign_that_an_amount_of_zero_gives` in `tests/accuracy/test_subgroup_amounts.py`. It shows the cost: effects of 0.3, 0.5 and 0.8 are `unresolved`, where an amount of 0 would give 1.

@@ -34,3 +34,5 @@ A refresh that introduces the wrong coding under an earlier plan gave 6 false ed
 **Open.** With the fix for [products of weak causes](product-of-a-weak-cause.md), 1 of 60 further studies still had 6 false edges. It was not traced.
 
 **Test.** `tests/accuracy/test_discordant_causes.py`, `tests/accuracy/test_opposite_seasons.py` and `test_site_in_service_with_swapped_levels_gives_no_false_edge`.
+
+**Expected failure.** `test_cause_with_permuted_levels_at_two_sites_gives_no_false_edge` in `tests/accuracy/test_open_false_edges.py`. It has 1 to 5 false edges in each of 6 draws.

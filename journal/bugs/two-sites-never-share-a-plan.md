@@ -13,3 +13,5 @@ Applying the rule to several simultaneous exports was rejected: they are enough 
 In a prototype of the rule, six nights of two-site clinical studies had 609 confirmed edges against 588, and 244 `unresolved` pairs against 289. One night lost 4 edges. None had a wrong claim.
 
 **Test.** `test_two_sites_that_refresh_on_different_nights_share_a_new_plan_in_each_period` in `tests/coordinator/test_steps.py`.
+
+**Expected failure.** `test_two_sites_share_a_plan_if_the_small_one_refreshes_first` in `tests/discovery/test_plan_histories.py`.

@@ -54,3 +54,5 @@ The registry of seed 8303 loses 1 `adjacent` edge and 3 separations, and that of
 Both are expected failures in `tests/accuracy/test_known_errors.py`.
 
 **Tests** of the last three: `tests/accuracy/test_omissions.py`.
+
+**Expected failure.** `test_exclusive_or_among_24_balanced_variables_is_not_separated` in `tests/accuracy/test_exclusive_or.py`.

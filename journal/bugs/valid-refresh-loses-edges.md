@@ -22,3 +22,5 @@ In 48 corrections of a wrong export with 24% to 45% of the records, neither vers
 **Cost.** A wrong export that moves no slope by 40%, such as a reversed coding in under a fifth of the records, no longer outdates a plan.
 
 **Test.** `test_valid_refresh_loses_no_edge`.
+
+**Expected failure.** `test_valid_refresh_with_a_large_slope_change_loses_no_other_edge` in `tests/discovery/test_drifting_refresh.py`. A change of -0.8, -1.5 or 3 at one of five sites leaves 4 true edges `unresolved`. A fresh run confirms them.

@@ -14,3 +14,5 @@
 The effect of 0.02 in `test_weak_effect_that_no_site_sees_alone_is_found` has only 3.5 standard errors at its 30 small sites. That is the limit for independence, so a threshold that confirms it would let another draw of the noise reverse the claim.
 
 **Test.** `test_effect_that_the_pooled_matrix_misses_is_adjacent_if_the_moments_fit` in `tests/accuracy/test_low_power.py`.
+
+**Expected failure.** `test_opposite_effects_that_cancel_another_path_are_adjacent` in `tests/accuracy/test_low_power.py`. The pair is `unresolved` in 6 of 6 draws.

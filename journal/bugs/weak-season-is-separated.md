@@ -11,3 +11,5 @@
 **Open.** With 60,000 records, the weaker of two seasons was still `separated` in one of three draws, with a bound of 0.25 that covers it. Every declared `date` could get the annual harmonics that a long one has, at the cost of four terms in each family.
 
 **Test.** `test_season_in_sparse_variables_of_a_small_study_is_not_separated` in `tests/accuracy/test_known_errors.py`.
+
+**Expected failure.** `test_weak_season_in_a_sparse_variable_is_not_separated_from_its_date` in `tests/accuracy/test_low_power.py`. With 60,000 records, 5 of 12 draws separate the pair, with an `effect_upper` of 0.41 to 0.50.

@@ -214,7 +214,7 @@ def test_opposite_effects_that_cancel_another_path_are_adjacent():
 @mark_open_bug("the weaker season is within the noise of the profiles")
 def test_weak_season_in_a_sparse_variable_is_not_separated_from_its_date():
     case = create_sparse_season_case()
-    for seed in (2, 5, 6, 9, 10, *range(11, 21)):
+    for seed in (2, 5, 6, 9, 10):
         separations = search_case(case, (20_000,) * 3, seed).graph.separated
         check_promise(
             ("time", "y") not in {(item.x, item.y) for item in separations},

@@ -94,7 +94,7 @@ def test_cause_with_permuted_levels_at_two_sites_gives_no_false_edge():
     check_no_false_edge(create_recoded_cause_case(), (120_000, 70_000, 60_000, 50_000), range(2, 7))
 
 
-@mark_open_bug("a family has 10 of the 15 products of six common causes")
+@mark_open_bug("a family has at most 10 products of its common causes")
 def test_product_among_six_common_causes_gives_no_false_edge():
     check_no_false_edge(create_product_case(), (80_000,) * 4, range(1, 5))
 

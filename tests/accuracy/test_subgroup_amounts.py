@@ -73,3 +73,16 @@ def test_selector_keeps_an_edge_whose_sign_no_amount_of_zero_gives():
     )
 
     assert errors == {}
+
+
+@mark_open_bug("the selector's margin covers the effect that an amount of 0 outside the subgroup would give")
+def test_selector_keeps_an_edge_with_the_sign_that_an_amount_of_zero_gives():
+    errors = find_amount_errors(
+        lambda rng, count: rng.normal(5, 1, count),
+        lambda doses: 0.2 * (doses - 5) + 0.5,
+        "treated>dose dose>y treated>y",
+        {},
+    )
+
+    assert errors.keys() <= {"unresolved"}
+    check_promise(not errors, str(errors))

@@ -16,6 +16,7 @@ from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
 from tests.accuracy.test_censoring import STROKE, draw_end, draw_event_days, record_event
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 OWN_CAUSES = {"haemoglobin": "iron", "density": "calcium", "urate": "purine"}
 EFFECTS = tuple(OWN_CAUSES)
@@ -210,3 +211,18 @@ def test_departure_of_a_large_site_with_a_wrong_export_leaves_no_false_edge(row_
 
     assert errors.keys() <= {"unresolved"}
     assert swapped_name != "age" or all(item.endswith("(no edge)") for item in errors.get("unresolved", ()))
+
+
+@mark_open_bug("a plan is shared only if its sources have a quarter of the records")
+def test_two_sites_share_a_plan_if_the_small_one_refreshes_first():
+    row_counts = 15_000, 100_000
+    history = PlanHistory(*build_study(CASE, row_counts, 1))
+    history.collect_roster()
+    for day, (name, table) in enumerate(build_study(CASE, row_counts, 2)[1].items(), 20):
+        history.today = date(2028, 1, day)
+        history.refresh_export(name, table)
+        roster = history.collect_roster()
+
+    query_ids = {cohort.query_ids for site in roster.sites for cohort in site.cohorts}
+    assert len(roster.sites) == 2
+    check_promise(len(query_ids) == 1, "the two sites answer different plans")

@@ -10,6 +10,7 @@ from testbed.accuracy_cases import add_noise
 from testbed.accuracy_harness import Case, build_study, find_errors
 from testbed.plan_history import PlanHistory
 from tests.discovery.test_plan_histories import CASE, OWN_CAUSES
+from tests.support.open_bugs import check_promise, mark_open_bug
 
 ROW_COUNTS = (230_000, *[40_000] * 7)
 
@@ -35,6 +36,13 @@ def search_after_refresh(change_columns, case=CASE, row_counts=ROW_COUNTS):
 )
 def test_families_from_a_wrong_export_confirm_no_false_edge(change_columns):
     assert find_errors(CASE, search_after_refresh(change_columns)).keys() <= {"unresolved"}
+
+
+@mark_open_bug("the other sites' families were planned from the wrong export")
+def test_correction_of_a_wrong_export_leaves_no_pair_unresolved():
+    graph = search_after_refresh(lambda columns: {"age": columns["urate"], "urate": columns["age"]})
+    pairs = find_errors(CASE, graph).get("unresolved")
+    check_promise(not pairs, f"{pairs} are unresolved")
 
 
 def test_refresh_with_the_same_slopes_loses_no_edge():
