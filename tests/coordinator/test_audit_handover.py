@@ -4,6 +4,7 @@ import pytest
 
 from fedcausal.api import endpoints as api
 from fedcausal.coordinator.audit import copying, trail
+from fedcausal.coordinator.audit.copying import _list_reachable_peers
 from fedcausal.coordinator.http import admin_routes
 from fedcausal.protocol.errors import InputError, UnavailableError
 from fedcausal.replication import membership
@@ -30,6 +31,20 @@ def find_follower_id(cluster):
 
 def list_records(cluster, path):
     return run_audit(cluster, "--json", f"--path={path}").decode_json()["records"]
+
+
+def test_handover_selects_the_reachable_peers(cluster):
+    """The fixture replaces this selection for the other tests."""
+
+    def has_selected_running_peers():
+        leader_id = cluster.find_leader_id()
+        return _list_reachable_peers(cluster.nodes[leader_id]) == running_ids - {leader_id}
+
+    running_ids = set(cluster.nodes)
+    wait_until(has_selected_running_peers)
+    cluster.stop_replica(stopped_id := find_follower_id(cluster))
+    running_ids.remove(stopped_id)
+    wait_until(has_selected_running_peers)
 
 
 def test_trail_keeps_the_reads_and_the_removal_of_a_running_replica(cluster):
