@@ -115,6 +115,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [restore](restore.md) | What a restored cluster may believe |
 | [resumable-uploads](resumable-uploads.md) | Uploads on slow and shared links |
 | [review-of-loosened-checks](review-of-loosened-checks.md) | Review of the checks that were loosened after a failing run |
+| [accuracy-of-0.12.0](accuracy-of-0.12.0.md) | The accuracy of release 0.12.0, against earlier releases |
 | [manual-review](manual-review.md) | Where the manual and the product disagreed |
 | [reviews-of-0.7.0](reviews-of-0.7.0.md) | Independent reviews of release 0.7.0 |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading one replica and one site at a time |
