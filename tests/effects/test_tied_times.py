@@ -126,12 +126,47 @@ def test_narrow_peak_of_exact_times_is_not_tied():
     assert all(len(baseline.tied_times) == 1 for baseline in fit.rounds[-1].baselines)
 
 
-@mark_open_bug("the horizon counts as a tied time, although it has no events")
-def test_events_at_one_early_visit_give_no_effect():
-    fit = fit_null_effect(lambda rng, count: np.where(rng.random(count) < 0.2, 365.0, np.inf))
+@pytest.mark.parametrize("risks_by_day", [{365: 0.2}, {90: 0.2}, {0: 0.05, 365: 0.1}])
+def test_events_at_one_early_visit_give_no_effect(risks_by_day):
+    days, risks = [*risks_by_day, np.inf], [*risks_by_day.values(), 1 - sum(risks_by_day.values())]
 
+    fit = fit_null_effect(lambda rng, count: rng.choice(days, count, p=risks))
+
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.05, max_margin=0.1)
+
+
+def test_few_events_beside_one_early_visit_give_no_effect():
+    def draw_times(rng, count):
+        return np.minimum(np.where(rng.random(count) < 0.16, 365.0, np.inf), rng.exponential(70_000, count))
+
+    fit = fit_null_effect(draw_times)
+
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.04, max_margin=0.1)
+    assert all(baseline.untied_share for baseline in fit.rounds[-1].baselines)
+
+
+def test_events_at_a_visit_that_few_treated_patients_reach_have_an_interval_that_covers():
+    fit = fit_null_effect(lambda rng, count: np.where(rng.random(count) < 0.2, 1350.0, np.inf))
+
+    check_estimate(fit.result.effects[0], 0.0, max_error=0.3, max_margin=0.5)
     interval = fit.result.effects[0].combined
-    check_promise(interval.lower < 1 < interval.upper, str(interval))
+    assert interval.lower < 1 < interval.upper
+
+
+@mark_open_bug("the spectrum takes the peak for a tie, and Breslow's rule then shrinks the ratio")
+def test_strong_effect_on_a_peak_of_a_few_days_has_an_interval_that_covers():
+    def draw_columns(rng):
+        drug = rng.random(150_000) < 0.4
+        # A hazard that is constant from day 398 to day 402, and 0 otherwise.
+        times = 398 + rng.exponential(20, len(drug)) / np.where(drug, 2, 1)
+        ends = rng.uniform(0, 4560, len(drug)).clip(0, 1825)
+        is_event = times <= np.minimum(ends, 402)
+        return {"drug": drug, "death": is_event, "days": np.where(is_event, times, ends)}
+
+    study = create_study(draw_columns, follow_ups=[FollowUp("death", "days", 1825.0)])
+    interval = study.fit_effects("drug", "death")[0].combined
+
+    check_promise(interval.lower < 2 < interval.upper, str(interval))
 
 
 def test_hazard_ratio_of_code_version_4_is_shown_only_on_an_earlier_graph():

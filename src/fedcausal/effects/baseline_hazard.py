@@ -1,7 +1,8 @@
 """A cohort's piecewise constant baseline hazard, which the rounds of a fit estimate with the coefficients.
 
 The family's exposure is the cumulative baseline hazard u(T), scaled to end at 1, so its residual
-`event - fitted` is the martingale residual. Its *time terms* h are polynomials of u(T).
+`event - fitted` is the martingale residual. Its *time terms* h are polynomials of u(T), or of the rank of a
+tied time.
 
 Adding `step * g(u)` to the log hazard has the score `event * g(u) - fitted * mean(g)`, where `mean` is over 0
 to u. The mean of a polynomial is a polynomial of the same degree. So the site's sums over h determine the
@@ -37,6 +38,14 @@ MAX_TIED_COUNT = 100
 _MAX_WAVE_WIDTH = 1 / 48
 # Likewise, how far before a tied time the cumulative hazard rises. It allows for the error of that time.
 _MAX_STEP_WIDTH = 1 / 160
+# Of the longest interval between regularly spaced times to the shortest.
+_MAX_GAP_RATIO = 1.5
+# The first tied time has a rank of its own from this share of the cumulative hazard at the second.
+_MIN_FIRST_RATIO = 0.1
+# Of the cumulative hazard, which ends at 1. It covers several of `_FINE_MIDPOINTS`.
+_MIN_RANK_HAZARD = 0.004
+# Of an interval's hazard. The rest keeps the cumulative hazard strictly ascending at its tied time.
+_MAX_UNTIED_SHARE = 0.98
 
 
 class Baseline(msgspec.Struct, frozen=True):
@@ -47,7 +56,7 @@ class Baseline(msgspec.Struct, frozen=True):
     # Ascending. All records up to the first of these times are tied. If there are more, only
     # `untied_share` lies between them. Otherwise the later times are continuous. Unset before code version 5.
     tied_times: tuple[float, ...] | msgspec.UnsetType = msgspec.UNSET
-    # The share of the hazard from one tied time up to the next that lies before the latter. Unset if it is 0.
+    # The share of the hazard that lies between the tied times. Unset if it is 0.
     untied_share: float | msgspec.UnsetType = msgspec.UNSET
     # Set in the first Newton round only, whose last time terms are those of `_list_probes`: the ascending
     # times that many records share. They are tied if the events share them too.
@@ -104,9 +113,23 @@ def _list_spline_knots(baseline: Baseline) -> tuple[tuple[float, ...], Array]:
 
 
 def _list_tied_intervals(baseline: Baseline) -> tuple[Array, Array]:
-    """Return the cumulative hazard just before each tied time, and at it."""
-    ends = np.interp(baseline.tied_times or (), baseline.knots, _KNOT_VALUES)
-    return np.append(0.0, ends[:-1] + (baseline.untied_share or 0.0) * np.diff(ends)), ends
+    """Return the cumulative hazard just before each tied time, and at it.
+
+    At a regular spacing, each interval has the same `untied_share`. Otherwise the untied hazard is constant.
+    """
+    times, share = baseline.tied_times or (), baseline.untied_share or 0.0
+    ends = np.interp(times, baseline.knots, _KNOT_VALUES)
+    untied_hazards = share * np.diff(ends)
+    if share and not is_regular_spacing(times[1:]):
+        rate = share * (1 - ends[0]) / (times[-1] - times[0])
+        untied_hazards = np.minimum(rate * np.diff(times), _MAX_UNTIED_SHARE * np.diff(ends))
+    return np.append(0.0, ends[:-1] + untied_hazards), ends
+
+
+def is_regular_spacing(times: Sequence[float]) -> bool:
+    """`times` are ascending and positive. The last is the end of the follow-up, which can come early."""
+    gaps = np.diff([0.0, *times])
+    return bool(gaps.max() < _MAX_GAP_RATIO * gaps[:-1].min())
 
 
 def _list_probes(time_name: str, baseline: Baseline) -> list[Spline]:
@@ -197,10 +220,21 @@ def _scale_hazard(baseline: Baseline, factors: Array, degree: int) -> Baseline:
 
 
 def _limit_degree(baseline: Baseline) -> Baseline:
-    """A polynomial on n times has at most the degree n - 1, and the first tied time may have no records."""
-    if (count := len(baseline.tied_times or ())) < 2 or baseline.untied_share:
+    """A polynomial on n ranks has at most the degree n - 1. Ranks with almost no hazard do not count."""
+    if len(baseline.tied_times or ()) < 2:
         return baseline
-    return replace(baseline, degree=min(baseline.degree, count - 2))
+    count = int(np.sum(np.diff(_list_ranked_hazards(baseline), prepend=0.0) > _MIN_RANK_HAZARD))
+    return replace(baseline, degree=min(max(baseline.degree, _DEGREE_INCREMENT), max(count - 1, 0)))
+
+
+def _list_ranked_hazards(baseline: Baseline) -> Array:
+    """Return the cumulative hazard at each tied time that has a rank of its own.
+
+    The first time is tied even without events, and all records are at risk there. With a rank of its own,
+    its hazard would have to rise for that of the later times to fall.
+    """
+    _, ends = _list_tied_intervals(baseline)
+    return ends[1:] if ends[0] < _MIN_FIRST_RATIO * ends[1] else ends
 
 
 def convert_equations(
@@ -277,7 +311,13 @@ def _build_directions(baseline: Baseline, time_quantiles: Sequence[float]) -> Ar
 
 def _evaluate_terms(baseline: Baseline, cumulative_hazards: Array) -> Array:
     """Append an axis of Chebyshev polynomials, from degree 0. They have the least magnitude, and so noise."""
-    positions = (cumulative_hazards - baseline.first_value) / (1 - baseline.first_value)
+    # In the round with probes, the site's terms are still those of continuous times.
+    if len(baseline.tied_times or ()) < 2 or baseline.shared_times:
+        positions = (cumulative_hazards - baseline.first_value) / (1 - baseline.first_value)
+    else:
+        # A time without events stays a whole rank from its neighbors, so that its hazard can fall to 0.
+        ends = _list_ranked_hazards(baseline)
+        positions = np.interp(cumulative_hazards, ends, np.linspace(0, 1, len(ends)))
     return np.asarray(chebyshev.chebvander(2 * positions - 1, baseline.degree), np.float64)
 
 

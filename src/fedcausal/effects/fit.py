@@ -29,7 +29,7 @@ from fedcausal.effects.proportional_odds import list_cut_estimates
 from fedcausal.effects.reporting import build_effects
 from fedcausal.effects.results import AbsentSite, is_ratio
 from fedcausal.effects.separation import bound_coefficient_growth
-from fedcausal.effects.tied_times import raise_first_hazards, tie_shared_times
+from fedcausal.effects.tied_times import bound_misplacement_bias, raise_first_hazards, tie_shared_times
 from fedcausal.effects.time_spectrum import PERIOD_RATIO, decode_spectrum, find_shared_times
 from fedcausal.protocol.answers import AnswerKey, AnswerSource
 from fedcausal.protocol.encoding import Arrays
@@ -284,6 +284,10 @@ def _build_result(plan: FitPlan, items: Sequence[CohortSums], answered_indices: 
             else AbsentSite(site, "no_answer", "did not answer the fit")
         )
     estimates = equations.list_estimates(plan.estimand, plan.family.terms, items, solution)
+    estimates = [
+        estimate._replace(biases=estimate.biases + bound_misplacement_bias(item, solution.mean_products))
+        for item, estimate in zip(items, estimates, strict=True)
+    ]
     outcome_shares = estimate_outcome_shares(plan, items, solution)
     if effects := tuple(
         build_effects(plan.estimand, estimates, absent_sites, "fit", outcome_shares, growth or 1.0)

@@ -9,8 +9,14 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedcausal.effects.baseline_hazard import Baseline, build_wave, raise_first_hazard, tie_times
-from fedcausal.effects.equations import CohortSums
+from fedcausal.effects.baseline_hazard import (
+    Baseline,
+    build_wave,
+    is_regular_spacing,
+    raise_first_hazard,
+    tie_times,
+)
+from fedcausal.effects.equations import CohortSums, build_contrast_weights
 from fedcausal.effects.fit_records import FitPlan
 from fedcausal.effects.meta_analysis import Array
 
@@ -18,11 +24,11 @@ _MIN_Z_SCORE, _MIN_UNTIED_Z_SCORE = 4.0, 3.0
 # Of the events after the first tied time: the share on the shared times, above which those are tied.
 _MIN_TIED_SHARE = 0.5
 _MIN_PRIOR_SHARE = 0.001
-# Of the longest interval between regularly spaced times to the shortest.
-_MAX_GAP_RATIO = 1.5
 # Irregularly spaced times stay untied above this share of events between them. The second share is for over
 # `_MAX_PEAK_COUNT` times, which are usually visits, of which the spectrum can miss the small ones.
-_MAX_PEAK_COUNT, _MAX_IGNORED_SHARES = 2, (0.15, 0.35)
+_MAX_PEAK_COUNT, _MAX_UNTIED_SHARES = 2, (0.15, 0.35)
+# Of the events: about the least share between the tied times that the wave detects at large sites.
+_MISPLACED_SHARE = 0.04
 # Of the events. The polynomials follow a smaller excess at the first tied time.
 _MIN_FIRST_SHARE, _MAX_FIRST_SHARE = 0.03, 0.9
 # A cohort has the share of all cohorts, unless its own differs by this many deviations of its noise.
@@ -64,17 +70,34 @@ def tie_shared_times(
 
 
 def _tie_cohort_times(baseline: Baseline, untied_share: float) -> Baseline:
-    """One `untied_share` suits all intervals only at a regular spacing.
+    """Irregular times with many events between them stay untied: they can be peaks of a continuous hazard.
 
-    Other times with many events between them stay untied: they can be peaks of a continuous hazard.
+    The events between many irregular times are usually at undetected visits, and get no continuous hazard.
     """
     if not baseline.shared_times:
         return baseline
-    gaps = np.diff([0.0, *baseline.shared_times, baseline.knots[-1]])
-    if gaps.max() < _MAX_GAP_RATIO * gaps[:-1].min():
+    if is_regular_spacing((*baseline.shared_times, baseline.knots[-1])):
         return tie_times(baseline, untied_share)
-    max_share = _MAX_IGNORED_SHARES[len(baseline.shared_times) > _MAX_PEAK_COUNT]
-    return baseline if untied_share > max_share else tie_times(baseline, 0.0)
+    has_visits = len(baseline.shared_times) > _MAX_PEAK_COUNT
+    if untied_share > _MAX_UNTIED_SHARES[has_visits]:
+        return baseline
+    return tie_times(baseline, 0.0 if has_visits else untied_share)
+
+
+def bound_misplacement_bias(item: CohortSums, mean_products: Array) -> Array:
+    """Return each contrast's allowance for hazard that the baseline has at a wrong time.
+
+    Unless the tied times form a regular series, a few events can be at times that no probe detects. Their
+    bias grows with the difference in follow-up between the exposure's groups. That is the shift of the
+    exposure's mean from the records to the fitted values, beyond what the coefficients explain.
+    """
+    times = (item.baseline.tied_times or ())[1:] if item.baseline else ()
+    weights = np.abs(build_contrast_weights(item.cohort, len(item.start)))
+    if not times or (len(times) > _MAX_PEAK_COUNT and is_regular_spacing(times)):
+        return np.zeros(len(weights))
+    covariances = mean_products - np.outer(mean_products[0], mean_products[0])
+    shifts = (mean_products[0] - covariances @ item.start) / covariances.diagonal().clip(1e-300)
+    return np.asarray(_MISPLACED_SHARE * weights @ np.where(weights.any(axis=0), np.abs(shifts), 0.0))
 
 
 def _estimate_untied_shares(
