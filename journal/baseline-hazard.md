@@ -163,6 +163,31 @@ The true log hazard ratio is 0, at 4 sites of 150,000 records with continuous ce
 
 At sites of 30,000 records, about 3 in 10 fits of the narrowest peak do not converge. Half of them had a wrong interval before.
 
+### Tied times without events
+
+With all events at one early visit, the fit converged to a wrong baseline. The first time, the visit and the horizon had one line in u, so the horizon's hazard could only fall if the first time's rose. The guess that the Newton steps were too slow was wrong.
+
+| Option, at 4 sites of 100,000 records on 4 to 6 seeds | Result |
+|---|---|
+| The first time shares the second's position, unless it has a tenth of its hazard | The error fell from 0.13 to under 0.01. Events on day 0 and at one visit still had 0.17 |
+| **Also positions by rank, and a degree up to the number of ranks with hazard, less 1** | Both under 0.01 |
+| Ranks in the round with probes too | Its first step had the wrong sign for a late visit, since the site's terms are still those of continuous times |
+| Leave one or two peaks untied if any events lie between them | 7 of 8 fits had no result |
+| **A constant hazard between one or two irregular peaks** | With a tenth of the events between them, the error went from -0.05 to -0.01 |
+| The same between more times | An error of 0.04, because those events were at undetected early visits |
+| Detect untied events from 1.5 deviations instead of 3 | No clear change |
+| **An allowance of 4% of the exposure's shift through censoring, unless the times are a regular series** | It addresses errors of 0.02 from undetected visits, and of 0.16 at a visit that 9% of the treated reach |
+
+These fits have 34 shapes of hazard and censoring, log hazard ratios of 0 and 0.3, and unused seeds from 101. A miss is an interval without Cox's estimate.
+
+| Version | Fits | No result | Misses | Median margin |
+|---|---|---|---|---|
+| Before | 69 | 7 | 12 | 0.060 |
+| After | 69 | 5 | 0 | 0.059 |
+| After, with further seeds | 115 | 7 | 1 | 0.054 |
+
+A fit still has no result if about 70% of the events are at one visit, or 78% at irregular visits, and the others are continuous.
+
 ## The search's regressions
 
 They keep a constant baseline, and no stored answer relates an event to its time. Their result is therefore reported as what it is, a rate ratio, and names `--fit` for the hazard ratio.
