@@ -3,13 +3,14 @@
 import contextlib
 import json
 import shutil
+import time
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
 from fedcausal.protocol.errors import InputError
-from fedcausal.replication import object_store
+from fedcausal.replication import object_store, offloading
 from fedcausal.replication.cold_segments import ColdSegments
 from fedcausal.replication.interface import SegmentUnavailableError
 from fedcausal.replication.maintenance import MaintenanceSchedule
@@ -103,6 +104,27 @@ async def test_outage_stops_only_reads_of_objects(tmp_path, object_server, monke
         await cluster.wait_until_healthy()
         for digest, content in segments.items():
             assert await empty.read_segment(digest) == content
+
+
+@run_async
+async def test_slow_scan_of_the_disk_does_not_prolong_an_outage(tmp_path, object_server, monkeypatch):
+    async def scan_slowly(local_days):
+        """Takes an hour by the offloader's clock, as during a pause of the process."""
+        scan_durations.append(3600.0)
+        return []
+
+    scan_durations = []
+    clock = SimpleNamespace(time=time.time, monotonic=lambda: time.monotonic() + sum(scan_durations))
+    async with run_cluster(tmp_path, object_server) as cluster:
+        await offload_segments(cluster, segments := await archive_segments(cluster))
+        replica = cluster.replicas["a"]
+        monkeypatch.setattr(offloading, "time", clock)
+        monkeypatch.setattr(replica._maintenance.offloader, "_list_idle_segments", scan_slowly)
+        await wait_until(lambda: scan_durations)
+        cold_segments = replica._driver.cold_segments
+        cold_segments.record_error(OSError("status 503"))
+        await wait_until(lambda: cold_segments.error is None)
+        assert await cold_segments.read(min(segments)) == segments[min(segments)]
 
 
 async def wait_for_collection(cluster):

@@ -31,9 +31,10 @@ class Offloader:
         self._store, self._cold = driver.store, driver.cold_segments
 
     async def run_offloading(self) -> None:
-        listing_time, listing_duration = -math.inf, 0.0
+        """Only the scan of the disk is postponed, since reads fail from an error to the next listing."""
+        listing_time, listing_duration, next_scan_time = -math.inf, 0.0, -math.inf
         while self._cold.objects:
-            delay, listing_interval = self._schedule.check_seconds, self._schedule.object_listing_seconds
+            listing_interval = self._schedule.object_listing_seconds
             if self._cold.damaged_digests:
                 # A store that starts or stops can deny objects that it has.
                 listing_interval = min(listing_interval, _MAX_RELISTING_SECONDS, 100 * listing_duration)
@@ -45,16 +46,16 @@ class Offloader:
                     listing_duration = listing_time - start_time
                 await self._cold.write_markers()
                 await self._cold.delete_garbage()
-                start_time = time.monotonic()
-                digests = await self._list_idle_segments(self._cold.objects.settings.local_days)
-                # However large the archive, listing it takes at most 1% of the time.
-                delay = max(delay, 100 * (time.monotonic() - start_time))
-                for start in range(0, len(digests), _MAX_BATCH_SIZE):
-                    await self._offload_batch(digests[start : start + _MAX_BATCH_SIZE])
+                if (start_time := time.monotonic()) >= next_scan_time:
+                    digests = await self._list_idle_segments(self._cold.objects.settings.local_days)
+                    # However large the archive, listing it takes at most 1% of the time.
+                    next_scan_time = start_time + 100 * (time.monotonic() - start_time)
+                    for start in range(0, len(digests), _MAX_BATCH_SIZE):
+                        await self._offload_batch(digests[start : start + _MAX_BATCH_SIZE])
             except OSError as error:
                 self._cold.record_error(error)
-                delay = self._schedule.check_seconds
-            await asyncio.sleep(delay)
+                next_scan_time = -math.inf
+            await asyncio.sleep(self._schedule.check_seconds)
 
     def _list_movable_segments(self) -> set[str]:
         """The log reads its own segments from disk. A stale state may call the newest graph's cold."""
