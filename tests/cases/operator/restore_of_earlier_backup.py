@@ -8,7 +8,8 @@ import signal
 import subprocess
 
 from operator_harness import hash_bundle_members
-from tool_harness import OPTIONS, Cluster, log_event, run_scenario, wait_until
+from store_harness import StoreCluster
+from tool_harness import OPTIONS, log_event, run_scenario, wait_until
 
 
 def run_restore():
@@ -19,9 +20,8 @@ def run_restore():
         return [fit["state"] for fit in cluster.get_resource("/v1/fits")]
 
     published_keys = [("exploratory", None), ("official", None), ("official", "renal")]
-    with Cluster(site_count=2, variable_count=7, executable=OPTIONS.earlier, has_store=True) as cluster:
-        cluster.enable_clock_control()
-        cluster.reset_clocks(-400)
+    with StoreCluster(site_count=2, variable_count=7, executable=OPTIONS.earlier) as cluster:
+        cluster.set_clock_offset(-400)
         cluster.deploy_nodes()
         cluster.create_study("renal")
         for search_id, study in published_keys:

@@ -6,19 +6,19 @@ delete its objects, and all disks return to the copy. The control archives nothi
 
 import time
 
-from tool_harness import OPTIONS, Cluster, log_event, run_scenario
+from store_harness import StoreCluster
+from tool_harness import OPTIONS, log_event, run_scenario
 
 
 def run_rollback():
-    with Cluster(site_count=2, variable_count=5, row_count=30_000, has_store=True) as cluster:
-        cluster.enable_clock_control()
+    with StoreCluster(site_count=2, variable_count=5, row_count=30_000) as cluster:
         cluster.deploy_nodes()
         for search_id, depth in ("first", 1), ("second", 2):
             cluster.publish_search(search_id, kind="exploratory", max_depth=depth)
             cluster.download_bundle(search_id)
         cluster.publish_search("official")
         cluster.stop_replicas()
-        cluster.reset_clocks(-800)
+        cluster.set_clock_offset(-800)
         cluster.start_replicas()
         objects = cluster.offload_segments()
         cluster.copy_disks()
@@ -29,7 +29,7 @@ def run_rollback():
         for _ in range(4):
             cluster.advance_clocks(301)
             time.sleep(6)
-        log_event(f"{len(objects - cluster.store.list_objects())} of {len(objects)} objects were deleted")
+        log_event(f"{len(objects - cluster.list_objects())} of {len(objects)} objects were deleted")
         cluster.roll_back_disks()
         cluster.log_command("cluster", "accept-rollback", "--keep-tokens", "--cluster-directory", "cluster")
         cluster.wait_for_sites()
