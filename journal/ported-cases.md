@@ -5,6 +5,40 @@ and 2 on a harness error, which is no pass. `--control` leaves the trigger out. 
 
 ## Release 0.12.0
 
+### All cases of 0.10.0
+
+A model that wrote none of the product ran all 116 cases (113 scripts) unchanged, on 0e430047 and 6204cbd6, which have the same `src/`. About 9 ran at once on 15 of 32 shared cores, at a load average of 46 to 206 (median 140).
+No case exited with 1. The table counts exit code 0 in the first run.
+
+| Group | Commit | Cases | Hold | Hold with `--control`, on 6204cbd6 | Further runs |
+|---|---|---|---|---|---|
+| `privacy` | 6204cbd6 | 24 | 23 | 23 | The remaining case and control hold when repeated |
+| `plan` | 6204cbd6 | 9 | 9 | 9 | |
+| `method` | 0e430047 | 22 | 22 | 22 | The 18 with `--seed` hold on 7301 and 7302 |
+| `evidence` | 0e430047 | 14 | 13 | 13 | The port of the last holds, also with `--control` |
+| `effects` | 0e430047 | 20 | 20 | 20 | All hold on 8c58c6bb, after the change of tied times |
+| `input` | 0e430047 | 17 | 17 | 17 | |
+| `overload` | 0e430047 | 5 | 5 | 5 | `simultaneous_downloads_fail` holds in 5 of 5 runs |
+| `interface` | 0e430047 | 5 | 5 | 5 | |
+
+| Case with exit code 2 | Reason |
+|---|---|
+| `core/worker_crash_drops_explanations`, also with `--control` | It assumes one worker process, but explanations run in a fork. Its port is in `tests/cases/core/` |
+| `removed_variable_defers_additions`, and the control of `waiting_note_shows_added_patient` | The new cluster served no request, before any trigger. The harness deletes the logs, so **the cause is not confirmed**. Concurrent harnesses can choose the same port, and the first start needs every replica: one occupied port gave the same error. On fixed ports, 145 of 145 first starts succeeded under the same load |
+
+`joint_missing_values_break_noise_floor` holds by its measured error: 38 records, and 33 with `--subgroups`, against the floor of 10. Its last line still calls the sites "under the floor", from the deviation of the cells' independent noise alone.
+
+`uv run fedcausal demo` took 27 s in a clean clone of 0e430047, and found 45 of 45 edges, with no false `adjacent` one. Its report rendered in Chromium without an error or a network request, and `verify` passed.
+
+Two scripts of `tests/cases/operator/` had lost their harness's object store and clock control, and now use `store_harness.py`. `pylint -E` reported the missing methods in both, and none in any other script of `tests/cases/`.
+
+| Script | Result |
+|---|---|
+| `rollback_after_archive_ends_backups` | Holds, also with `--control`. It exits with 1 on 0.11.0 |
+| `restore_of_earlier_backup` | Holds from 0.11.0 and from 0.10.0. Its control runs only the earlier release, and exits with 1 on 0.11.0 in 2 of 2 runs: there, the `answers/` member of two bundles differs after the fit and the restore |
+
+### Earlier scripts
+
 A model that wrote none of the product ran these on 892a2a76, with `testbed/ported_cases.patch`, and wrote the new ports. Nobody has reviewed the ports, and they ran neither with `--control` nor on 0.3.0.
 Each result is from one run. Three runs whose cluster did not start were repeated: one found its port in use, and the other two were not traced.
 
