@@ -95,6 +95,9 @@ def test_graph_is_readable_without_a_quorum_and_after_a_restore(cluster, site, t
     tests = list_tests(cluster.analyst, graph.roster_version)
     ledger = api.GET_SITE_LEDGER.call(cluster.analyst, name=site.name)
     site.stop()
+    # The leader stores the explanations by itself, which could otherwise happen between the two backups.
+    for store in [node.store for node in cluster.nodes.values()]:
+        wait_until(lambda store=store: store.state.get_search(search_id).publication.explanations)
     run_command(cluster, "backup", tmp_path / "backup")
     assert "0 are new" in run_command(cluster, "backup", tmp_path / "backup")
     for replica_id in list(cluster.nodes):
