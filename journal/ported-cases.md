@@ -37,6 +37,8 @@ Two scripts of `tests/cases/operator/` had lost their harness's object store and
 | `rollback_after_archive_ends_backups` | Holds, also with `--control`. It exits with 1 on 0.11.0 |
 | `restore_of_earlier_backup` | Holds from 0.11.0 and from 0.10.0. Its control runs only the earlier release, and exits with 1 on 0.11.0 in 2 of 2 runs: there, the `answers/` member of two bundles differs after the fit and the restore |
 
+After a later change of the offloading, these two and five cases with an object store hold on 3f8a093f. One run of `archive_in_outage_drops_explanations` exited with 2 because its cluster of 0.9.0 did not start, and two repetitions hold.
+
 ### Earlier scripts
 
 A model that wrote none of the product ran these on 892a2a76, with `testbed/ported_cases.patch`, and wrote the new ports. Nobody has reviewed the ports, and they ran neither with `--control` nor on 0.3.0.
