@@ -47,6 +47,7 @@ Start with [the family method](family-method.md), [its queries](family-queries.m
 | [family-queries](family-queries.md) | The family query, and the other changes of answer version 4 |
 | [family-tables](family-tables.md) | One table for a variable and its neighbours |
 | [fault-campaign-of-0.10.0](fault-campaign-of-0.10.0.md) | Fault campaign of 0.10.0 |
+| [fault-campaign-of-0.12.0](fault-campaign-of-0.12.0.md) | Fault campaign of 0.12.0 |
 | [fault-campaign-of-0.2.0](fault-campaign-of-0.2.0.md) | The fault campaign before release 0.2.0 |
 | [fault-campaign-of-0.3.0](fault-campaign-of-0.3.0.md) | The fault campaigns before release 0.3.0 |
 | [fault-campaign-of-0.4.0](fault-campaign-of-0.4.0.md) | The fault campaign before release 0.4.0 |
