@@ -138,3 +138,18 @@ def test_correction_of_the_new_export_keeps_the_previous_one(moved_site, coordin
     offer = restart_site(moved_site, coordinator)
     assert expected and offer.cohorts
     check_promise(offer.previous_export == expected, "no export serves the earlier dictionary")
+
+
+@mark_open_bug("a retraction finds a copy under another dictionary only by its path")
+def test_retraction_covers_patients_who_were_added_again(paid_site, coordinator, tmp_path):
+    add_paid_patients(paid_site, coordinator, first_path := tmp_path / "added.csv")
+    set_date("2031-01-20")
+    coordinator.dictionary = RENAMED_DICTIONARY
+    path = write_export(tmp_path / "new.csv", 1, urea=generate_columns(2, 6000)["age"])
+    run_command("snapshot", paid_site.path, path, "--replace")
+    path = write_export(tmp_path / "other.csv", 10_000, 3000, urea=generate_columns(3, 3000)["age"])
+    run_command("snapshot", paid_site.path, path, "--add")
+    assert list_cohort_counts(paid_site, coordinator) == [2, 2]
+    run_command("retract", paid_site.path, first_path, "--yes")
+    counts = list_cohort_counts(paid_site, coordinator)
+    check_promise(counts == [1, 1], f"the two exports still have {counts} cohorts")
